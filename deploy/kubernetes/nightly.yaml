@@ -1,4 +1,4 @@
-# The driver of each night's run, on the Dask cluster of cluster.yaml.
+# The driver of each night's run, on the Dask cluster of cluster.yaml. It also writes each [[output]] of the home.
 # VALIDATED OFFLINE ONLY: it has been checked against the schemas, and never applied to a live cluster.
 apiVersion: batch/v1
 kind: CronJob
@@ -45,7 +45,6 @@ spec:
                 - s3://graphs/latest
                 - --home=s3://vectors/home
                 - --run-id=$(RUN_ID)
-                - --export=s3://vectors/exports/{run}
                 - --scheduler=tcp://graphquilt-scheduler:8786
               env:
                 # Every pod of one night has the same job, so a new pod resumes the run.

@@ -5,11 +5,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from support.shapes import edge_table, write_graph
 from tests.runs.commands import Commands
 
 pytestmark = pytest.mark.integration
@@ -41,12 +39,15 @@ class Airflow:
             "AIRFLOW_VAR_GRAPHQUILT_HOME": self.cli.home.location,
             "AIRFLOW_VAR_GRAPHQUILT_EXPORTS": str(self.exports),
         }
+        self.cli.home.path.mkdir(exist_ok=True)
+        with (self.cli.home.path / "graphquilt.toml").open("a") as settings:
+            settings.write(f'\n[[output]]\nname = "all"\nkind = "vectors"\nto = "{self.exports}/{{run}}"\n')
         assert self._call("db", "migrate") == 0
 
-    def night(self, date, dag="graphquilt_nightly", **environment):
+    def night(self, date, **environment):
         """Whether the DAG succeeded, and the exit code of each try."""
         self._tries.write_text("")
-        has_succeeded = self._call("dags", "test", dag, date, **environment) == 0
+        has_succeeded = self._call("dags", "test", "graphquilt_nightly", date, **environment) == 0
         return has_succeeded, [int(code) for code in self._tries.read_text().split()]
 
     def _call(self, *words, **environment):
@@ -72,19 +73,3 @@ def test_a_crash_is_retried_and_resumes_but_a_held_or_missing_night_is_not(tmp_p
     assert airflow.night("2027-01-01") == (True, [0])
     assert (airflow.exports / "2027-01-01/_SUCCESS").exists()
     assert cli.current() == "2027-01-02"
-
-
-def test_the_hourly_dag_exports_the_first_run_of_each_day(tmp_path):
-    airflow = Airflow(tmp_path)
-    hours = np.arange(24 * 9)
-    write_graph(
-        airflow.graphs,
-        edge_table(hours, -1 - hours % 3, time=np.datetime64("2027-01-01", "s") + 3600 * hours),
-    )
-    crash = {"GRAPHQUILT_CRASH_AT": "before-publication", "GRAPHQUILT_CRASH_ONCE": str(tmp_path / "crashed")}
-    for hour, tries in {"06T00": [137, 0], "06T23": [0], "07T01": [0]}.items():
-        hourly = {"dag": "graphquilt_hourly", "AIRFLOW_VAR_GRAPHQUILT_WINDOW": "14d"}
-        assert airflow.night(f"2027-01-{hour}:15", **hourly, **crash) == (True, tries)
-        assert airflow.cli.current() == f"2027-01-{hour}00"
-    exported = sorted(mark.parent.name for mark in airflow.exports.glob("*/_SUCCESS"))
-    assert exported == ["2027-01-06T0000", "2027-01-07T0100"]

@@ -1,4 +1,4 @@
-"""The DAGs' tasks, with a stand-in for Airflow."""
+"""The DAG's task, with a stand-in for Airflow."""
 
 import runpy
 import subprocess
@@ -46,17 +46,16 @@ def airflow(tmp_path, monkeypatch):
     exceptions = SimpleNamespace(AirflowFailException=AirflowFailError)
     monkeypatch.setitem(sys.modules, "airflow.sdk.exceptions", exceptions)
     tasks = runpy.run_path(str(DAG))
+    cli.home.path.mkdir(exist_ok=True)
+    with (cli.home.path / "graphquilt.toml").open("a") as settings:
+        settings.write(f'\n[[output]]\nname = "all"\nkind = "vectors"\nto = "{tmp_path}/exports/{{run}}"\n')
 
-    def night(day, run_type="scheduled"):
-        context.update(logical_date=datetime(2026, 1, day, 1), dag_run=SimpleNamespace(run_type=run_type))
-        return Path(tasks["run_and_export"]())
+    def night(day, run_type="scheduled", begun=1):
+        dag_run = SimpleNamespace(run_type=run_type, start_date=datetime(2026, 2, begun))
+        context.update(logical_date=datetime(2026, 1, day, 1), dag_run=dag_run)
+        return tmp_path / "exports" / tasks["night"]()
 
-    def hour(day, hour):
-        context.update(logical_date=datetime(2026, 1, day, hour, 15))
-        export = tasks["night_or_refresh"]()
-        return export and Path(export)
-
-    return SimpleNamespace(cli=cli, variables=variables, night=night, hour=hour)
+    return SimpleNamespace(cli=cli, variables=variables, night=night)
 
 
 def shoppers(export):
@@ -88,8 +87,15 @@ def test_a_lake_is_read_up_to_the_night_and_a_night_may_be_made_again(airflow, t
     airflow.variables["graphquilt_window"] = "3d"
     assert shoppers(airflow.night(8)) == [5, 6, 7]
     again = airflow.night(8, "backfill")
-    assert (again.name, shoppers(again)) == ("2026-01-08-backfill", [5, 6, 7])
+    assert (again.name, shoppers(again)) == ("2026-01-08-backfill-20260201T000000", [5, 6, 7])
     assert airflow.cli.current() == "2026-01-08"
+
+
+def test_a_night_may_be_backfilled_again_once_late_rows_have_come(airflow, tmp_path):
+    write(tmp_path / "graphs/2026-01-01", [1])
+    assert shoppers(airflow.night(1, "backfill")) == [1]
+    write(tmp_path / "graphs/2026-01-01/late", [2])
+    assert shoppers(airflow.night(1, "backfill", begun=2)) == [1, 2]
 
 
 @pytest.fixture
@@ -113,44 +119,24 @@ def crash(monkeypatch, where, task, *when):
         task(*when)
 
 
-def test_with_hourly_refreshes_each_day_has_a_night_that_is_current_and_exported(airflow, lake, monkeypatch):
-    def night(day, hour):
-        export = airflow.hour(day, hour)
-        assert (last_hour(export), airflow.cli.current()) == ((day, hour), export.name)
-
-    def refresh(day, hour):
-        assert airflow.hour(day, hour) is None
-        assert airflow.cli.current() == f"2026-01-0{day}T{hour:02}00"
-
-    night(5, 0)
-    refresh(5, 23)
-
-    crash(monkeypatch, "before-publication", airflow.hour, 6, 0)
-    night(6, 0)
-    crash(monkeypatch, "before-committing-step", airflow.hour, 6, 1)
-    refresh(6, 1)
-    assert last_hour(airflow.hour(6, 0)) == (6, 0), "someone has cleared the night's task"
-
-    crash(monkeypatch, "before-committing-step", airflow.hour, 6, 23)
-    refresh(6, 23)  # It has run into the next day, so Airflow skips the hour of midnight.
-    night(7, 1)
-    assert airflow.hour(7, 0) is None
-
-    crash(monkeypatch, "before-publication", airflow.hour, 8, 0)  # It is left running, and is not retried.
-    night(8, 1)
-    refresh(8, 2)
-    assert airflow.cli.status()["night"] == "2026-01-08T0100"
+def test_a_retry_finishes_the_night_and_its_output(airflow, lake, monkeypatch):
+    for day, point in (5, "before-publication"), (6, "after-publication"), (7, "before-marking-export"):
+        crash(monkeypatch, point, airflow.night, day)
+        export = airflow.night(day)
+        assert (last_hour(export), airflow.cli.current()) == ((day, 0), export.name)
+    assert last_hour(airflow.night(6)) == (6, 0), "someone has cleared the night's task"
+    assert airflow.cli.current() == "2026-01-07"
 
 
 def test_a_night_queues_behind_an_incremental_night_that_is_still_under_way(airflow, lake):
-    airflow.hour(5, 0)
+    airflow.night(5)
     refresh = lake("2026-01-05T2300", "--reread")
     with closing(airflow.cli.home.catalog()) as catalog:
         eventually(lambda: Ledger(catalog).stored("2026-01-05T2300"))
-    assert last_hour(airflow.hour(6, 0)) == (6, 0)
+    assert last_hour(airflow.night(6)) == (6, 0)
     airflow.cli.finish(refresh)
     night = airflow.cli.status()
-    assert (night["run_id"], night["continues"]) == ("2026-01-06T0000", "2026-01-05T2300")
+    assert (night["run_id"], night["continues"]) == ("2026-01-06", "2026-01-05T2300")
 
 
 def test_another_schedulers_steps_neither_hold_nor_stretch_the_night(airflow, lake):
@@ -160,17 +146,8 @@ def test_another_schedulers_steps_neither_hold_nor_stretch_the_night(airflow, la
     assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 0), "2026-01-06")
 
 
-def test_the_nightly_dag_is_exported_beside_another_schedulers_nights(airflow, lake, monkeypatch):
+def test_a_night_that_another_schedulers_has_overtaken_is_a_backfill(airflow, lake, tmp_path):
     airflow.night(5)
     airflow.cli.finish(lake("2026-01-06T0100", "--reread"))
-    assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 1), "2026-01-06")
-
-    crash(monkeypatch, "before-publication", airflow.night, 7)
-    airflow.cli.finish(lake("2026-01-07T0200", "--reread"))
-    assert (last_hour(airflow.night(7)), airflow.cli.current()) == ((7, 0), "2026-01-07T0200")
-
-
-def test_so_it_is_beside_one_that_has_no_date(airflow, lake):
-    airflow.night(5)
-    airflow.cli.finish(lake("refresh", "--until=2026-01-06T01:00", "--reread"))
-    assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 1), "2026-01-06")
+    assert (last_hour(airflow.night(6)), airflow.cli.current()) == ((6, 0), "2026-01-06T0100")
+    assert last_hour(tmp_path / "exports/2026-01-06T0100") == (6, 1)

@@ -12,6 +12,7 @@ import yaml
 
 import graphquilt
 from graphquilt.home import Home
+from graphquilt.storage.bucket import Bucket
 from tests.conftest import free_ports
 from tests.runs.commands import Commands
 
@@ -156,6 +157,8 @@ def test_the_commands_of_the_kubernetes_manifests_make_a_night(podman, graph, di
         worker = command_of(cluster["spec"]["worker"], {"$(DASK_WORKER_NAME)": name})
         pod = ["--detach", "--tmpfs=/scratch:mode=1777", f"--env=DASK_SCHEDULER_ADDRESS={address}"]
         podman.run([*pod, *options], [*worker, *on_loopback])
+    settings = f'[[output]]\nname = "all"\nkind = "vectors"\nto = "{s3_url}/exports/{{run}}"\n'
+    Bucket(f"{s3_url}/home").put("graphquilt.toml", settings.encode())
     driver = command_of(job["spec"]["template"], ours)
     output = podman.run([f"--volume={graph}:/graph:ro", *options], driver)
 
