@@ -5,9 +5,10 @@ Make a home with `graphquilt cluster init`, copy it to every machine, and on eac
     python -m benchmarks fleet run HOME NAME DATA --edges-each 6.7e6
 
 Each starts its node and samples itself, and the workers store a lake. The first coordinator then slides a
-window of 30 days over it. After each night it fetches the machines' traces into DATA/logs, from the port that
-follows each node's own, and prints the table. That port has no guard, so use a private network. The nodes run
-until they are stopped, and DATA/done marks the end. After a crash, give that machine the same command.
+window of 30 days over it, with a reader beside it, and ends with `verify`. After each night it fetches the
+machines' traces into DATA/logs, from the port that follows each node's own, and prints the table. That port
+has no guard, so use a private network. The nodes run until they are stopped, and DATA/done marks the end.
+After a crash, give that machine the same command.
 
     python -m benchmarks fleet night HOME LOGS 2 --label again    another run of a night, on those nodes
     python -m benchmarks fleet report LOGS --steps                the tables again, and those of `trace`
@@ -34,12 +35,13 @@ from datetime import date, timedelta
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import chain
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
 import psutil
 
-from benchmarks import phases, sampling, trace
+from benchmarks import fleet_reader, phases, sampling, trace
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.cluster import local, reports
 from graphquilt.errors import GraphquiltError
@@ -97,9 +99,36 @@ def run_nights(home: Home, logs: Path, options: argparse.Namespace) -> None:
     began = time.time()
     await_lake(home.require_cluster().nodes)
     print(f"The lake took {time.time() - began:.0f} s.\n", flush=True)
-    with ThreadPoolExecutor(1) as printer:
-        folders = (trace_night(home, logs, number, options) for number in range(options.nights))
-        list(printer.map(partial(print_night, options=options), folders))
+    with ProcessPoolExecutor(1, get_context("spawn")) as apart, ThreadPoolExecutor(1) as printer:
+        reader = apart.submit(read_lake, logs / "verified", options)
+        try:
+            folders = (trace_night(home, logs, number, options) for number in range(options.nights))
+            printed = printer.map(partial(print_night, options=options), folders)
+            began = time.time()
+            said = graphquilt("verify", "--home", home.path).decode()
+            seconds = time.time() - began
+        finally:
+            logs.mkdir(exist_ok=True)
+            (logs / "verified").touch()
+        list(printed)
+        print(f"{said}That took {seconds:.0f} s.\n")
+        print_table(reader.result())
+        sys.stdout.flush()
+
+
+def read_lake(done: Path, options: argparse.Namespace) -> list[dict[str, object]]:
+    """Look up the shoppers of a day that every night's window has."""
+    recipe = recipe_of(options)
+    files = sorted(lake._files(recipe, 0), key=lambda it: it.name)
+    rows = lake._draw(recipe, [files[-len(files) // 4]])[0][0]
+    return fleet_reader.read_until(
+        done, options.home, rows if options.integer_ids else lake._with_uuids(recipe, rows)
+    )
+
+
+def recipe_of(options: argparse.Namespace) -> Recipe:
+    count = len(Home(options.home).require_cluster().having("worker"))
+    return Recipe(edges=round(options.edges_each * count), seed=SEED, hub_share=HUB_SHARE)
 
 
 def await_ready(home: Home, nodes: list[Node]) -> None:
@@ -118,7 +147,7 @@ def store_part(index: int, options: argparse.Namespace) -> None:
     """The lake stands still, with every day of every night, so that any version can read the same files."""
     home = Home(options.home)
     count = len(home.require_cluster().having("worker"))
-    recipe = Recipe(edges=round(options.edges_each * count), seed=SEED, hub_share=HUB_SHARE)
+    recipe = recipe_of(options)
     moments = (recipe.model_copy(update={"night": number}) for number in range(options.nights))
     files = sorted({file for moment in moments for file in lake._files(moment, 0)}, key=lambda it: it.name)
     own = sorted(lake._batches(files), key=lambda batch: sum(len(it.events) for it in batch))[index::count]
