@@ -91,7 +91,7 @@ def test_a_task_fetches_a_blob_at_which_another_command_was_paused(s3_url, monke
 
 
 def test_a_call_ends_if_the_fork_server_dies_with_its_request_unread(processes, monkeypatch):
-    busy, server = processes._take_idle(), processes._fork_server
+    busy, server = processes._take_idle(), processes._fork_server.process
     server.send_signal(signal.SIGSTOP)
     os.waitpid(server.pid, os.WUNTRACED)
 

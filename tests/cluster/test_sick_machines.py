@@ -124,7 +124,7 @@ def test_a_hung_fork_server_is_replaced(tmp_path, monkeypatch):
     monkeypatch.setattr(task_processes, "WARM_AGAIN_SECONDS", 0)
 
     with closing(TaskProcesses(Workplace(name="local", home=str(tmp_path)))) as processes:
-        processes._fork_server.send_signal(signal.SIGSTOP)
+        processes._fork_server.process.send_signal(signal.SIGSTOP)
         processes.warm((tries := []).append)
     hung, replaced = tries
     assert "stopped by a signal" in hung.problem

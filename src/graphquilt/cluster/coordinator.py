@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Final, NoReturn
 from prometheus_client import Gauge
 
 from graphquilt.cluster import dask_setup, processes, reports
-from graphquilt.cluster.failover import HEARTBEAT_SECONDS, Announcer, Failovers, Standby
+from graphquilt.cluster.failover import HEARTBEAT_SECONDS, Announcer, Failovers, Sentry, Standby
 from graphquilt.cluster.handicaps import (
     LOSS_METRIC,
     METER_SECONDS,
@@ -152,8 +152,11 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     handicaps.own_loss.start()
     timekeeper = Timekeeper(ledger, home.data_dir(node.name) / "deadlines.json")
     Jobs().repeat(timekeeper.take_note, LOOK_SECONDS)
+    sentry = Sentry(home)
     while True:
-        term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps)
+        with closing(Jobs()) as jobs:
+            jobs.repeat(sentry.look, POLL_SECONDS)
+            term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps, sentry)
         clusters.look_again(catalog)
         try:
             timekeeper.catch_up(term.fence)
@@ -255,6 +258,7 @@ def _win_election(
     scheduler: Scheduler,
     state: RoleState,
     handicaps: Handicaps | None = None,
+    sentry: Sentry | None = None,
 ) -> tuple[Term, Failovers]:
     catalog = ledger.catalog
     standby = Standby(catalog, name, handicaps=handicaps)
@@ -267,8 +271,9 @@ def _win_election(
             time.sleep(GIVE_WAY_SECONDS)
             return False
         unreachable = len(state.seconds_unreachable())
-        return scheduler.answers and standby.relieves(
-            leader, unreachable=unreachable, is_cut_off=state.is_cut_off
+        return scheduler.answers and (
+            bool(sentry and sentry.has_seen_die(leader))
+            or standby.relieves(leader, unreachable=unreachable, is_cut_off=state.is_cut_off)
         )
 
     while True:

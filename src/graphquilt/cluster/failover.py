@@ -13,15 +13,20 @@ adds up the time that was lost, so that the run still gives up after its hour.
 
 import logging
 import math
+import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
 
+import httpx
+
+from graphquilt.cluster import reports
 from graphquilt.cluster.handicaps import Handicaps
 from graphquilt.driver.election import DeposedError, Leader, OrderedKey, Term
 from graphquilt.driver.heartbeat import Heartbeat
 from graphquilt.errors import UnavailableError, brief
+from graphquilt.home import Home, Port
 from graphquilt.runs.ledger import FAILOVERS, HEARTBEAT, LEADER, RELIEVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, polling, value_of
@@ -41,6 +46,8 @@ LONGEST_LOOK_SECONDS: Final = 2.0
 """Of a longer gap between a standby's looks, no more counts. The fault may be its own, or the catalog's."""
 RECOVER_SECONDS: Final = 15.0
 """A standby's own commits must have passed for this long, in which a sound leader's recover too."""
+SENTRY_SECONDS: Final = 1.2
+_WITNESSES: Final = 16
 _LARGE_KEY: Final = "-" * 2000
 """Deleting this stores nothing, and takes a full-sized packet."""
 NAMED_SECONDS: Final = 3600
@@ -85,6 +92,39 @@ class Failovers(Frozen):
             failover_seconds=2 * RELIEVE_SECONDS if has_standby else 0,
             has_second_opinion=any(other != name for other in self.erred),
         )
+
+
+class Sentry:
+    """Sees that the leader's machine has died, sooner than its lease does, which etcd's own election renews.
+
+    It must have answered earlier in this term, and others must answer now. So two coordinators that cannot
+    reach each other do not take turns, and one that is cut off takes none.
+    """
+
+    def __init__(self, home: Home) -> None:
+        self._home = home
+        self._http = reports.client(home, SENTRY_SECONDS)
+        self._watched: Leader | None = None
+        self._answered: Leader | None = None
+        self._dead: Leader | None = None
+
+    def has_seen_die(self, leader: Leader) -> bool:
+        self._watched = leader
+        return leader == self._dead
+
+    def look(self) -> None:
+        """This may wait for the network, so it needs a thread of its own."""
+        leader, nodes = self._watched, self._home.require_cluster().nodes
+        for node in (node for node in nodes if leader and node.name == leader.name):
+            with suppress(httpx.HTTPError, httpx.InvalidURL, UnicodeError):
+                self._http.get(node.url(Port.SUPERVISOR) + reports.REPORT_PATH)
+                self._answered, self._dead = leader, None
+                return
+            if leader == self._answered:
+                asked = {node, *random.sample(nodes, min(len(nodes), _WITNESSES))}
+                answers = reports.ask(self._home, list(asked))
+                is_dead = node.name not in answers and 2 * len(answers) > len(asked)
+                self._dead = leader if is_dead else None
 
 
 class Standby:

@@ -15,6 +15,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
+from urllib.parse import urlsplit
 
 import psutil
 
@@ -24,6 +25,7 @@ from graphquilt.home import Home
 
 log = logging.getLogger(__name__)
 
+_CONNECT_SECONDS = 5.0
 _LAST_WORDS_SECONDS = 5
 _SHORTEST_PAUSE = 0.1
 _LONGEST_PAUSE = 2.0
@@ -93,6 +95,15 @@ def is_taken(host: str, port: int) -> bool:
         except OSError as error:
             return error.errno == errno.EADDRINUSE
     return False
+
+
+def listens(url: str) -> bool:
+    address = urlsplit(url)
+    try:
+        with socket.create_connection((address.hostname, address.port or 0), timeout=_CONNECT_SECONDS):
+            return True
+    except OSError:
+        return False
 
 
 def claim(home: Home, name: str) -> None:

@@ -1,6 +1,6 @@
 """The worker role: a stock Dask worker that is pointed at the leader's scheduler.
 
-When the leader changes or its scheduler is lost, this process simply ends, and the supervisor starts another.
+It joins one leader after another. If anything goes wrong it ends, and the supervisor starts another.
 """
 
 import asyncio
@@ -10,22 +10,27 @@ import random
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import suppress
-from typing import Final, NoReturn
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING, Final, NoReturn
 
 from graphquilt.cluster import dask_setup, processes
 from graphquilt.cluster.handicaps import LOSS_METRIC, LossMeter
 from graphquilt.cluster.reports import NO_LEADER, RoleState
 from graphquilt.cores import usable_cores
 from graphquilt.driver import election
-from graphquilt.engines.task_processes import HOME_VARIABLE
+from graphquilt.engines.task_processes import HOME_VARIABLE, fork_server_of_node
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node, Port
 from graphquilt.runs.ledger import LEADER
 from graphquilt.storage.transport import wire
 
+if TYPE_CHECKING:
+    from distributed import Worker
+
 log = logging.getLogger(__name__)
 
+LOOK_SECONDS: Final = 0.1
+LEAVE_SECONDS: Final = 3.0
 POLL_SECONDS: Final = 0.2
 FLEET_POLLS_PER_SECOND: Final = 200
 """In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
@@ -35,26 +40,11 @@ JOIN_SECONDS: Final = 60
 
 def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     state.waiting_for = NO_LEADER
-    dask_setup.configure()
     os.environ[HOME_VARIABLE] = home.location
-    leaders = _leaders(home)
-    address = next(leaders)
-
-    def end_with_leader() -> None:
-        try:
-            while next(leaders) == address:
-                pass
-            log.info("the leader has changed")
-        except Exception:
-            log.exception("cannot tell who leads")
-        os._exit(0)
-
-    threading.Thread(target=end_with_leader, daemon=True).start()
-    try:
-        asyncio.run(_work(home, node, address, state))
-    except Exception:
-        log.exception("cannot work for the leader")
-    os._exit(0)  # Threads may still be waiting for tasks.
+    with suppress(OSError):  # The leader is told if this fails again.
+        fork_server_of_node(node.name)
+    dask_setup.configure()
+    asyncio.run(_Service(home, node, state).give())
 
 
 def poll_seconds(workers: int) -> float:
@@ -82,35 +72,87 @@ def _leaders(home: Home) -> Iterator[str]:
                 yield leader.address
 
 
-async def _work(home: Home, node: Node, scheduler: str, state: RoleState) -> None:
-    from distributed import Status, Worker
+class _Service:
+    def __init__(self, home: Home, node: Node, state: RoleState) -> None:
+        self._home = home
+        self._node = node
+        self._state = state
+        self._loss = LossMeter()
+        self._leader = ""
+        """The address of its scheduler."""
+        self._joining = ""
 
-    # Any port serves, since the worker tells the scheduler. A firewall may let only the usual one through.
-    port = node.port_of(Port.WORKER)
-    if processes.is_taken(node.listen, port):
-        state.waiting_for = f"the leader to reach it on a spare port, since another program has taken {port}"
-        with wire.listen(node.listen, 0) as spare:
-            _, port = spare.getsockname()
-    loss = LossMeter()
-    loss.start()
-    give_up = threading.Timer(JOIN_SECONDS, os._exit, [0])
-    give_up.start()
-    worker = await Worker(
-        scheduler,
-        name=node.name,
-        port=port,
-        nthreads=node.slots or usable_cores(),
-        contact_address=f"tls://{node.host}:{port}",
-        metrics={LOSS_METRIC: lambda _: loss.share},
-        memory_limit=0,  # The tasks' memory is in other processes.
-        **dask_setup.server_options(home, node),
-    )
-    give_up.cancel()
-    worker.http_server.stop()
-    until_ready = state.waiting_for
-    while worker.status == Status.running:
-        machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
-        state.code_version = machine and machine.code_version
-        state.waiting_for = None if machine else until_ready
-        await asyncio.sleep(POLL_SECONDS)
-    os._exit(0)  # Returning would cancel Dask's task that closes, and wait for ever for one that awaits it.
+    async def give(self) -> NoReturn:
+        self._loss.start()
+        threading.Thread(target=self._follow_leaders, daemon=True).start()
+        try:
+            while True:
+                if (scheduler := self._leader) and await asyncio.to_thread(processes.listens, scheduler):
+                    await self._work(scheduler)
+                    if scheduler == self._leader and await asyncio.to_thread(processes.listens, scheduler):
+                        break  # It has dropped us, so the fault may be ours.
+                await asyncio.sleep(LOOK_SECONDS)
+        except Exception:
+            log.exception("cannot work for the leader")
+        os._exit(0)  # Returning would wait for ever for Dask's task that closes, and for our own threads.
+
+    def _follow_leaders(self) -> None:
+        try:
+            for leader in _leaders(self._home):
+                self._leader = leader
+                if self._joining not in ("", leader):
+                    break  # Dask cannot call a join off.
+        except Exception:
+            log.exception("cannot tell who leads")
+        os._exit(0)
+
+    async def _work(self, scheduler: str) -> None:
+        from distributed import Status
+
+        state = self._state
+        worker = await self._join(scheduler)
+        until_ready = state.waiting_for
+        while worker.status == Status.running and scheduler == self._leader:
+            machine = getattr(worker.plugins.get(dask_setup.ENGINE_NAME), "machine", None)
+            state.code_version = machine and machine.code_version
+            state.waiting_for = None if machine else until_ready
+            await asyncio.sleep(LOOK_SECONDS)
+        state.waiting_for = NO_LEADER
+        log.info("leaving the leader")
+        with _ending_after(LEAVE_SECONDS):
+            await worker.close(timeout=LEAVE_SECONDS / 2, executor_wait=False)
+
+    async def _join(self, scheduler: str) -> "Worker":
+        from distributed import Worker
+
+        node = self._node
+        # Any port serves, since we tell the scheduler. A firewall may let only the usual one through.
+        port = node.port_of(Port.WORKER)
+        if processes.is_taken(node.listen, port):
+            reason = f"the leader to reach it on a spare port, since another program has taken {port}"
+            self._state.waiting_for = reason
+            with wire.listen(node.listen, 0) as spare:
+                _, port = spare.getsockname()
+        self._joining = scheduler
+        with _ending_after(JOIN_SECONDS):
+            worker: Worker = await Worker(
+                scheduler,
+                name=node.name,
+                port=port,
+                nthreads=node.slots or usable_cores(),
+                contact_address=f"tls://{node.host}:{port}",
+                metrics={LOSS_METRIC: lambda _: self._loss.share},
+                memory_limit=0,  # The tasks' memory is in other processes.
+                **dask_setup.server_options(self._home, node),
+            )
+        self._joining = ""
+        worker.http_server.stop()
+        return worker
+
+
+@contextmanager
+def _ending_after(seconds: float) -> Iterator[None]:
+    timer = threading.Timer(seconds, os._exit, [0])
+    timer.start()
+    yield
+    timer.cancel()

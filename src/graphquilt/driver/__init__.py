@@ -18,6 +18,7 @@ board        its tasks, and their attempts
 racing       gives idle machines the calls that are queued or slow elsewhere
 machines     which of them are fit for a task, and how busy they are
 health       which of them are rested, for failing or for being slow
+lookout      which have just stopped answering, long before the engine knows
 speeds       how fast each is, which decides its share from night to night
 blame        whether a failure is the machine's fault or the task's, and which result to believe
 requests     what a machine is sent, and what it answers

@@ -353,7 +353,7 @@ class Dispatcher:
 
     def _look_at(self, attempt: Attempt, now: float, passed: float) -> None:
         task = attempt.assignment.task
-        if attempt.is_loser and attempt.machine in self._health.speeds.resting(now):
+        if attempt.is_loser and attempt.machine in (*self._health.quiet, *self._health.speeds.resting(now)):
             attempt.cancel_at = now  # Its result is not worth the wait.
         if attempt.late_at <= now and not attempt.is_late:
             attempt.is_late = True

@@ -13,6 +13,7 @@ from graphquilt.dataflow.tasks import Replan, RunSpec, Stage
 from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
+from graphquilt.driver.lookout import LOOK_SECONDS, Lookout
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
@@ -237,6 +238,8 @@ class Driver:
         bookkeeper.flush(self._patiently)  # This posts the permits, without which no partition can start.
         bookkeeper.start()
         loop.repeat(self._watch, WATCH_SECONDS)
+        self._fleet.health.quiet = []
+        loop.repeat(Lookout(self._fleet, schedule.dispatcher.machines.load).look, LOOK_SECONDS)
         loop.repeat(partial(self._free_room, schedule, loop), ROOM_SECONDS)
         if self._run.continues:
             stages: list[Stage] = ["index", "stitch"]

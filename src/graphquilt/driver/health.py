@@ -40,6 +40,8 @@ class Health:
         """The machines that rest because their links lose packets, and until when."""
         self.silent_stores: list[str] = []
         """Those that the leader cannot reach. Every task's process would have to wait for each of them."""
+        self.quiet: list[str] = []
+        """Those that the `lookout` takes to have stopped."""
         self._lagging: list[str] = []
         self.speeds = Speeds()
 
@@ -76,7 +78,8 @@ class Health:
 
     def resting(self, now: float) -> list[str]:
         struck = [machine for machine, strikes in self.strikes.items() if strikes.rest_ends > now]
-        return list(dict.fromkeys([*struck, *self.lossy, *self._lagging, *self.speeds.resting(now)]))
+        slow = (*self.lossy, *self._lagging, *self.speeds.resting(now))
+        return list(dict.fromkeys([*self.quiet, *struck, *slow]))
 
     def failing(self) -> dict[str, str]:
         """Each machine that was rested and has not yet recovered, or is doubted, with its latest failure."""

@@ -148,6 +148,8 @@ class Racer:
 
     def _race_after(self, assignment: Assignment, races: int, idle_machines: int) -> float:
         """The seconds after which to race this task, when so many of its step are being raced already."""
+        if all(attempt.machine in self._health.quiet for attempt in assignment.attempts):
+            return 0
         seconds = self._seconds[assignment.task.step]
         limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
         if 2 * len(seconds) < assignment.step_size:

@@ -15,7 +15,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Final, Literal, NamedTuple, TypeAlias
@@ -88,23 +88,76 @@ class _TaskProcess(NamedTuple):
     """It is not our child, so once it has died its ID may be another's. This raises in that case."""
 
 
-class TaskProcesses:
-    """Starts its fork server at once. Safe to share between threads."""
+class ForkServer:
+    """Starts at once, and again if it has died. Safe to share between threads."""
 
-    def __init__(self, workplace: Workplace, store: WorkerStore | None = None) -> None:
+    def __init__(self, workplace: Workplace) -> None:
+        self.workplace = workplace
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._start()
+
+    def ask(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
+        """Ask for a new process, or for a dead one's exit code. The answer comes on a line of its own."""
+        ours, theirs = Pipe()
+        with self._lock:
+            if self.process.poll() is not None and not self._is_closed:
+                self._socket.close()
+                self._start()
+            with theirs, suppress(OSError):
+                socket.send_fds(self._socket, [b"%d" % dead], [theirs.fileno()])
+            try:
+                with self._hangs.guarding(ours, partial(_require_wanted, cancelled)):
+                    return ours.recv_bytes().decode(), ours
+            except HungError as error:
+                self.process.kill()
+                with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
+                    self.process.wait(1)
+                raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
+            except (EOFError, OSError):
+                raise TaskProcessError("no process could be started for tasks; see its log") from None
+
+    def close(self, *, has_children: bool) -> None:
+        """It kills them and ends when its socket closes, as it also does if we die."""
+        self._is_closed = True
+        self._socket.close()
+        with suppress(subprocess.TimeoutExpired):
+            self.process.wait(_CLOSE_SECONDS * has_children)
+        self.process.kill()
+        self.process.wait()
+
+    def _start(self) -> None:
+        env = os.environ | children.FOR_ONE_CORE | {WORKPLACE_VARIABLE: self.workplace.model_dump_json()}
+        module = "graphquilt.cluster.fork_server"
+        self.process, self._socket = children.start(module, self.workplace.name, env=env)
+        self._hangs = HangDetector(self.process.pid)
+
+
+@cache
+def fork_server_of_node(name: str) -> ForkServer:
+    """It serves one leader after another, since loading the pipeline takes seconds."""
+    home = Home(os.environ[HOME_VARIABLE])
+    return ForkServer(Workplace(name=name, home=home.location, store_folder=home.data_dir(name) / "store"))
+
+
+class TaskProcesses:
+    """Starts a fork server at once, unless it is `lent` one. Safe to share between threads."""
+
+    def __init__(
+        self, workplace: Workplace, store: WorkerStore | None = None, lent: ForkServer | None = None
+    ) -> None:
         self.name = workplace.name
         self.machine = Machine(problem=STARTING)
         """How things stand here. The engine adds the slots and the address."""
         self.running: dict[int, threading.Event] = {}
         """The calls under way, each with the event that cancels it."""
         self.notice = Notice(workplace.store_folder) if workplace.store_folder else None
-        self._workplace = workplace
         self._store = store
         self._code_version = ""
         self._idle: list[_TaskProcess] = []
-        self._fork_server_lock = threading.Lock()
         self._closed = threading.Event()
-        self._start_fork_server()
+        self._is_lent = lent is not None
+        self._fork_server = lent or ForkServer(workplace)
         self.lag = LagMeter(self._closed)
 
     @classmethod
@@ -124,8 +177,8 @@ class TaskProcesses:
     @classmethod
     def on_node(cls, *, name: str, host: str, folder: Path) -> "TaskProcesses":
         """On a node of our own cluster, which has its store already, and a copy of the home."""
-        home = Home(os.environ[HOME_VARIABLE])
-        return cls(Workplace(name=name, home=home.location, store_folder=home.data_dir(name) / "store"))
+        fork_server = fork_server_of_node(name)
+        return cls(fork_server.workplace, lent=fork_server)
 
     def warm(self, tell: Callable[[Machine], object] = lambda _: None) -> None:
         """Load the pipeline, and then watch for a notice, if we can get one. `tell` hears of each change."""
@@ -149,6 +202,7 @@ class TaskProcesses:
         cancelled = self.running[call] = threading.Event()
         failure: Literal["unstarted", "crashed"] = "unstarted"
         try:
+            _require_wanted(self._closed)
             process = self._take_idle() or self._fork(cancelled)
             failure = "crashed"
             return Report(call, "answered", self.name, self._ask(process, request, cancelled))
@@ -162,14 +216,11 @@ class TaskProcesses:
             cancelled.set()
 
     def close(self, *, remove_scratch: bool = False) -> None:
-        """The fork server kills its children and ends when its socket closes, as it also does if we die."""
         self._closed.set()
-        self._socket.close()
-        if self._code_version:  # Otherwise it is still loading, and has no children to stop.
-            with suppress(subprocess.TimeoutExpired):
-                self._fork_server.wait(_CLOSE_SECONDS)
-        self._fork_server.kill()
-        self._fork_server.wait()
+        for call in list(self.running):
+            self.cancel(call)
+        if not self._is_lent:
+            self._fork_server.close(has_children=bool(self._code_version))
         while self._idle:
             self._idle.pop().line.close()
         if self._store:
@@ -202,7 +253,7 @@ class TaskProcesses:
     def _cause_of_death(self, pid: int, cancelled: threading.Event) -> str:
         exit_code = 0
         with suppress(TaskProcessError):
-            answer, line = self._ask_fork_server(cancelled, dead=pid)
+            answer, line = self._fork_server.ask(cancelled, dead=pid)
             line.close()
             exit_code = int(answer)
         if exit_code == -signal.SIGKILL:
@@ -212,41 +263,13 @@ class TaskProcesses:
         return "its process died; see its log"
 
     def _fork(self, cancelled: threading.Event) -> _TaskProcess:
-        greeting, line = self._ask_fork_server(cancelled)
+        greeting, line = self._fork_server.ask(cancelled)
         pid, self._code_version = greeting.split(" ", 1)
         try:
             return _TaskProcess(int(pid), line, psutil.Process(int(pid)).kill)
         except psutil.NoSuchProcess:
             line.close()
             raise TaskProcessError("its process died as it started") from None
-
-    def _ask_fork_server(self, cancelled: threading.Event, *, dead: int = 0) -> tuple[str, Connection]:
-        """Ask for a new process, or for a dead one's exit code. The answer comes on a line of its own."""
-        ours, theirs = Pipe()
-        with self._fork_server_lock:
-            if self._fork_server.poll() is not None and not self._closed.is_set():
-                self._socket.close()
-                self._start_fork_server()
-            with theirs, suppress(OSError):
-                socket.send_fds(self._socket, [b"%d" % dead], [theirs.fileno()])
-            try:
-                with self._fork_server_hangs.guarding(ours, partial(_require_wanted, cancelled)):
-                    return ours.recv_bytes().decode(), ours
-            except HungError as error:
-                self._fork_server.kill()
-                with suppress(subprocess.TimeoutExpired):  # A process that is stuck in the kernel lingers.
-                    self._fork_server.wait(1)
-                raise TaskProcessError(f"the process that starts tasks {error}, and was killed") from None
-            except (EOFError, OSError):
-                raise TaskProcessError("no process could be started for tasks; see its log") from None
-
-    def _start_fork_server(self) -> None:
-        environment = (
-            os.environ | children.FOR_ONE_CORE | {WORKPLACE_VARIABLE: self._workplace.model_dump_json()}
-        )
-        module = "graphquilt.cluster.fork_server"
-        self._fork_server, self._socket = children.start(module, self.name, env=environment)
-        self._fork_server_hangs = HangDetector(self._fork_server.pid)
 
 
 Setup: TypeAlias = Callable[..., TaskProcesses]

@@ -127,6 +127,10 @@ class Blobs(Protocol):
         """The nodes that do not answer within this time."""
         return []
 
+    def quiet(self, nodes: Collection[str]) -> Collection[str]:
+        """Those of the nodes that are far slower than others to answer a ping. It may be a false alarm."""
+        return ()
+
     def avoid(self, nodes: Collection[str]) -> None:
         """Until the next call, read from and write to these nodes only when no others will do."""
         return

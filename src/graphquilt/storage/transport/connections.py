@@ -6,6 +6,7 @@ one, which is called its *patience*.
 
 The short one runs only while the caller's other requests are stuck too. In a fleet that is busy everywhere,
 second requests, probes and relays would add to the load, and so make still more requests late.
+Long before that, the few nodes that hold everything up are pinged. One that is *quiet* is late at once.
 
 A node that answers no probe may be alive, with only the link to it dead. So a worker then tries to reach it
 through a relay, which is another node, and keeps that route until the node answers directly again.
@@ -49,6 +50,9 @@ _LIFETIME_SECONDS = 300
 _LOOKUP_SECONDS = 1.0
 _DNS_PATIENCE_SECONDS = 60.0
 _RELAYS_TRIED = 2
+_MOST_QUESTIONED = 4
+"""If more nodes than this hold a request up, the cause is probably no crash."""
+_QUIET_RATIO = 4
 _PING = HttpRequest("POST", "/audit", wire.request_body([]))
 _FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
 """A link with the wrong MTU passes only small packets."""
@@ -62,6 +66,11 @@ class Timing(NamedTuple):
     """How long a node may be completely silent before a read fails."""
     disk_patience: float = 60.0
     """The same, for requests in which the node must first sync or hash a whole blob."""
+
+    @property
+    def quiet(self) -> float:
+        """How long a node may be silent before it is pinged, and how long it then has to answer."""
+        return max(self.late / 10, 2 * _TICK_SECONDS)
 
 
 def _look_up(url: str) -> set[object]:
@@ -170,6 +179,7 @@ class StoreConnections:
             group.least_progress = least_progress
             group.in_flight = _DEEP_IN_FLIGHT if deep else _IN_FLIGHT
             group.late_after = self.timing.patience if deep else self.timing.late
+            group.pings = not (deep or patient)
             calls = [group.start(node, request) for node, request in requests]
             for _ in group if patient else group.until_late():
                 pass
@@ -182,6 +192,29 @@ class StoreConnections:
             for _ in group:
                 pass
         return [call.node for call in calls if not call.succeeded]
+
+    def quiet(self, nodes: Collection[str]) -> set[str]:
+        """Those that refuse a ping, or take far longer than half of the pinged nodes did.
+
+        As many others are pinged too. So nobody is quiet if it is we who are slow, far away or cut off.
+        """
+        nodes = self.urls.keys() & nodes
+        others = list(self.urls.keys() - nodes - self.suspects())
+        controls = random.sample(others, min(len(others), len(nodes), _MOST_QUESTIONED))
+        began = now = time.monotonic()
+        limit = self.timing.late / 2
+        with RequestGroup(self, self.timing.patience) as group:
+            group.late_after = math.inf
+            calls = [group.start(node, _PING) for node in (*nodes, *controls)]
+            asked, is_judged = calls[: len(nodes)], False
+            while now < began + limit and not all(call.succeeded for call in asked):
+                now = time.monotonic()
+                group.advance()
+                if not is_judged and 2 * sum(call.succeeded for call in calls) >= len(calls):
+                    limit, is_judged = self.timing.quiet + _QUIET_RATIO * (time.monotonic() - began), True
+                if all(call.succeeded or call.error for call in calls):
+                    break
+        return {call.node for call in asked if is_judged and not call.succeeded}
 
     def borrow(self) -> Links:
         if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
@@ -311,8 +344,12 @@ class RequestGroup:
     Leaving the `with` block abandons those that are still running.
     """
 
-    def __init__(self, stores: StoreConnections, patience: float, *, is_probe: bool = False) -> None:
+    def __init__(
+        self, stores: StoreConnections, patience: float, *, is_probe: bool = False, pings: bool = False
+    ) -> None:
         """A probe blames no node, and borrows no connections, which a task would then have to make again."""
+        self.pings = pings
+        """Whether to find out if the nodes that hold it up are quiet."""
         self.late_after = stores.timing.late
         self.silent_after = math.inf
         """A call that is silent for this long is late, even if the others make progress."""
@@ -329,6 +366,7 @@ class RequestGroup:
         self._active: dict[StoreCall, Transfer] = {}
         self._progressed_at = 0.0
         self._moved_since = 0
+        self._pinged_at = 0.0
 
     def __enter__(self) -> Self:
         return self
@@ -382,18 +420,29 @@ class RequestGroup:
             self._finish(call, self._active[call].error)
 
         is_stuck = now - self._progressed_at > self.late_after
+        quiet = self._find_quiet(now) if self.pings and not is_stuck else ()
         for call, transfer in list(self._active.items()):
             if now - transfer.heard_at > self._patience:
                 self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
                 changed.append(call)
             elif call.late:
                 self._follow_route(call)
-            elif is_stuck or now - transfer.heard_at > self.silent_after:
+            elif is_stuck or call.node in quiet or now - transfer.heard_at > self.silent_after:
                 call.late = True
-                call.seconds = (now - transfer.began_at) * (now - transfer.heard_at < self.late_after / 2)
+                is_trickling = call.node not in quiet and now - transfer.heard_at < self.late_after / 2
+                call.seconds = (now - transfer.began_at) * is_trickling
                 self._blame(call)
                 changed.append(call)
         return changed
+
+    def _find_quiet(self, now: float) -> Collection[str]:
+        since = now - self._stores.timing.quiet
+        if max(self._progressed_at, self._pinged_at) > since:
+            return ()
+        nodes = {call.node for call, each in self._active.items() if each.heard_at < since and not call.late}
+        quiet = self._stores.quiet(nodes) if 0 < len(nodes) <= _MOST_QUESTIONED else ()
+        self._pinged_at = time.monotonic()
+        return quiet
 
     def _note_progress(self) -> None:
         self._progressed_at = time.monotonic()

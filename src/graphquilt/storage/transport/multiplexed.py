@@ -95,7 +95,7 @@ class Entrance:
                 log.warning("reading without the multiplexer: %s", error)
                 self._shunned_until = time.monotonic() + _SHUNNED_SECONDS
                 stores.most_idle = None
-        with RequestGroup(stores, stores.timing.patience) as group:
+        with RequestGroup(stores, stores.timing.patience, pings=True) as group:
             return work(group)
 
     def _run_through(

@@ -123,7 +123,7 @@ class _Multiplexer:
                 self._exchange(self._stores)
 
     def _exchange(self, stores: StoreConnections) -> None:
-        with RequestGroup(stores, stores.timing.patience) as group:
+        with RequestGroup(stores, stores.timing.patience, pings=True) as group:
             group.silent_after = 2 * group.late_after  # Some other task may always be making progress.
             while self._waiting or self._running:
                 self._start_batches(group)

@@ -358,6 +358,9 @@ class ReplicatedBlobs(Blobs):
     def unreachable(self, seconds: float) -> list[str]:
         return self._stores.ping(self.nodes, seconds)
 
+    def quiet(self, nodes: Collection[str]) -> Collection[str]:
+        return self._stores.quiet(nodes)
+
     def avoid(self, nodes: Collection[str]) -> None:
         self._stores.avoided = nodes
 
@@ -521,7 +524,7 @@ class ReplicatedBlobs(Blobs):
             return len(ring.zones_of(holders.union(besides))) >= fewest_zones
 
         chosen = list(choose(copies))
-        with RequestGroup(self._stores, self._stores.timing.disk_patience) as group:
+        with RequestGroup(self._stores, self._stores.timing.disk_patience, pings=True) as group:
             group.late_after = late * _FIRST_COPY_GRACE
             if self._here and self._here.name in chosen and _put_directly(self._here, blob, request.catalog):
                 chosen.remove(self._here.name)

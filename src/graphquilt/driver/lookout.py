@@ -1,0 +1,42 @@
+"""Notices within half a second that a machine has stopped, by pinging the stores of those that have tasks.
+
+The engine needs seconds to be sure, and then their tasks are given up. A machine that is merely *quiet* is
+rested, and its tasks are raced. So a false alarm costs a few duplicates, and no work.
+"""
+
+import random
+import time
+from collections.abc import Mapping
+from typing import Final
+
+from graphquilt.driver.fleet import Fleet
+
+LOOK_SECONDS: Final = 0.15
+PINGED_AT_ONCE: Final = 32
+"""As a step ends, that is all the machines for which it waits. Until then the others have work."""
+CALM_SECONDS: Final = 2.0
+"""A quiet machine must answer for this long, so one that stutters stays at rest."""
+OUT_OF_REACH_SECONDS: Final = 30.0
+"""One that never answers us, and that the engine has not dropped by then, can probably reach the others."""
+
+
+class Lookout:
+    def __init__(self, fleet: Fleet, load: Mapping[str, int]) -> None:
+        """`load` has how many calls are on each machine, and another thread changes it."""
+        self._fleet = fleet
+        self._load = load
+        self._unanswered_since: dict[str, float] = {}
+        self._quiet_until: dict[str, float] = {}
+
+    def look(self) -> None:
+        busy = [name for name, calls in dict(self._load).items() if calls]
+        pinged = {*random.sample(busy, min(len(busy), PINGED_AT_ONCE)), *self._quiet_until}
+        quiet = self._fleet.blobs.quiet(pinged)
+        now = time.monotonic()
+        for name in pinged:
+            if name not in quiet:
+                self._unanswered_since.pop(name, None)
+            elif now < self._unanswered_since.setdefault(name, now) + OUT_OF_REACH_SECONDS:
+                self._quiet_until[name] = now + CALM_SECONDS
+        self._quiet_until = {name: until for name, until in self._quiet_until.items() if until > now}
+        self._fleet.health.quiet = list(self._quiet_until)
