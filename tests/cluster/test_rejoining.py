@@ -8,6 +8,8 @@ from contextlib import contextmanager
 import psutil
 
 from graphquilt.cluster import local
+from graphquilt.cluster.failover import Sentry
+from graphquilt.driver import election
 from graphquilt.home import Port
 from tests.local_cluster import eventually
 
@@ -73,3 +75,31 @@ def test_a_worker_does_not_wait_for_ever_on_a_scheduler_that_still_lists_its_add
         with running(JOIN_BRIEFLY, cluster) as later:
             eventually(lambda: "already exists" in local.log_file(cluster.home, cluster.leader()).read_text())
             eventually(lambda: later.poll() == 0)
+
+
+def test_a_worker_keeps_its_loaded_pipeline_for_the_next_leader(cli, cluster):
+    def fork_server():
+        family = psutil.Process(cluster.pgid("worker-0")).children()
+        return [each for child in family if "worker" in child.cmdline() for each in child.children()]
+
+    cluster.wait_until_ready("worker-0")
+    before, first = fork_server(), cluster.leader()
+    cluster.pause(first)
+    eventually(lambda: "leaving the leader" in local.log_file(cluster.home, "worker-0").read_text())
+    cluster.wait_until_ready("worker-0")
+    assert fork_server() == before != []
+
+
+def test_a_leader_is_taken_for_dead_only_if_it_has_answered_before_and_others_answer_now(cli, cluster):
+    def is_dead(sentry):
+        sentry.has_seen_die(leader)
+        sentry.look()
+        return sentry.has_seen_die(leader)
+
+    leader, watching = election.Leader("worker-0", "", fence=1), Sentry(cluster.home)
+    eventually(lambda: is_dead(watching) or watching._answered)
+    cluster.pause("worker-0")
+    eventually(lambda: is_dead(watching))
+    assert not is_dead(Sentry(cluster.home))
+    cluster.kill(*cluster.names("catalog"), *cluster.names("store"))
+    assert not is_dead(watching)

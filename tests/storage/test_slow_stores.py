@@ -40,6 +40,25 @@ def test_reads_go_round_a_store_that_is_always_slow_and_never_late(stores: Store
     assert "store0" in blobs.take_waits()
 
 
+def test_a_store_that_answers_no_ping_is_passed_over_before_it_is_late(stores: Stores, monkeypatch) -> None:
+    monkeypatch.setattr(Timing, "quiet", 0.2)
+    refs, timing = put_some(stores.client(), count=40), Timing(*[FOREVER] * 3)
+    stores.nodes[0].pause()
+    assert read_back(stores.client(timing=timing), refs)
+    for ref in put_some(stores.client(timing=timing), count=40):
+        assert len(stores.holders(ref)) >= 2
+
+
+def test_a_store_is_quiet_only_if_others_answer(stores: Stores) -> None:
+    blobs = stores.client(timing=Timing(late=20))
+    stores.nodes[0].pause()
+    stores.nodes[1].kill()
+    assert blobs.quiet(list(stores.urls)) == {"store0", "store1"}
+    for node in stores.nodes[2:]:
+        node.pause()
+    assert not stores.client().quiet(list(stores.urls))
+
+
 def test_a_probe_finds_the_store_that_lags(stores: Stores) -> None:
     stores.nodes[2].pause()
     assert "store2" in stores.client().probe((), without=())

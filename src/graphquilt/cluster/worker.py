@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 LOOK_SECONDS: Final = 0.1
-LEAVE_SECONDS: Final = 3.0
+LEAVE_SECONDS: Final = 10.0
 POLL_SECONDS: Final = 0.2
 FLEET_POLLS_PER_SECOND: Final = 200
 """In a large fleet the workers ask for the leader less often, which also spreads out their joins."""
@@ -120,7 +120,7 @@ class _Service:
         state.waiting_for = NO_LEADER
         log.info("leaving the leader")
         with _ending_after(LEAVE_SECONDS):
-            await worker.close(timeout=LEAVE_SECONDS / 2, executor_wait=False)
+            await worker.close(timeout=LEAVE_SECONDS / 10, executor_wait=False)
 
     async def _join(self, scheduler: str) -> "Worker":
         from distributed import Worker

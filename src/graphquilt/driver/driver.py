@@ -135,7 +135,7 @@ class Driver:
         ):
             self._run = self._patiently(partial(self._recorder().revise, self._with_cache(self._run.spec)))
         speeds = self._patiently(self._fleet.ledger.speeds)
-        self._fleet.begin_night(speeds)
+        self._fleet.begin_night(speeds, is_resumed=bool(before.steps))
         while not isinstance(ending := self._follow_plan(), End):
             if isinstance(ending, Retraction):
                 log.warning("a result was contradicted, and is made again", extra={"task": str(ending.task)})

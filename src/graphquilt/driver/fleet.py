@@ -85,10 +85,11 @@ class Fleet:
             )
             self.directions = self.blobs.directions()
 
-    def begin_night(self, speeds: Mapping[str, float]) -> None:
+    def begin_night(self, speeds: Mapping[str, float], *, is_resumed: bool) -> None:
         """A link has had all day to go bad, or to be mended. Now that it is idle, one probe can tell."""
         suspects = [store for store, speed in speeds.items() if speed < SMALLEST_SHARE]
-        lagging = self.blobs.probe(suspects, without=self.health.silent_stores)
+        is_due = suspects or not is_resumed  # It would wait for the machine whose death made us the driver.
+        lagging = self.blobs.probe(suspects, without=self.health.silent_stores) if is_due else {}
         self.health.speeds.begin_night(speeds, lagging, time.monotonic())
 
     def roster_of(self, space: str) -> Sequence[str]:
