@@ -193,7 +193,7 @@ class StoreConnections:
                 pass
         return [call.node for call in calls if not call.succeeded]
 
-    def quiet(self, nodes: Collection[str]) -> set[str]:
+    def quiet(self, nodes: Collection[str], links: Links | None = None) -> set[str]:
         """Those that refuse a ping, or take far longer than half of the pinged nodes did.
 
         As many others are pinged too. So nobody is quiet if it is we who are slow, far away or cut off.
@@ -203,7 +203,7 @@ class StoreConnections:
         controls = random.sample(others, min(len(others), len(nodes), _MOST_QUESTIONED))
         began = now = time.monotonic()
         limit = self.timing.late / 2
-        with RequestGroup(self, self.timing.patience) as group:
+        with RequestGroup(self, self.timing.patience, links=links) as group:
             group.late_after = math.inf
             calls = [group.start(node, _PING) for node in (*nodes, *controls)]
             asked, is_judged = calls[: len(nodes)], False
@@ -345,9 +345,18 @@ class RequestGroup:
     """
 
     def __init__(
-        self, stores: StoreConnections, patience: float, *, is_probe: bool = False, pings: bool = False
+        self,
+        stores: StoreConnections,
+        patience: float,
+        *,
+        is_probe: bool = False,
+        pings: bool = False,
+        links: Links | None = None,
     ) -> None:
-        """A probe blames no node, and borrows no connections, which a task would then have to make again."""
+        """A probe blames no node, and borrows no connections, which a task would then have to make again.
+
+        If it is given another group's `links`, that one's transfers go on meanwhile.
+        """
         self.pings = pings
         """Whether to find out if the nodes that hold it up are quiet."""
         self.late_after = stores.timing.late
@@ -361,7 +370,8 @@ class RequestGroup:
         self._stores = stores
         self._patience = patience
         self._is_probe = is_probe
-        self._links = Links(stores.keys) if is_probe else stores.borrow()
+        self._links = links or (Links(stores.keys) if is_probe else stores.borrow())
+        self._has_borrowed = links is None
         self._waiting: deque[StoreCall] = deque()
         self._active: dict[StoreCall, Transfer] = {}
         self._progressed_at = 0.0
@@ -376,7 +386,7 @@ class RequestGroup:
             self._links.drop(transfer)
         if self._is_probe:
             self._links.close()
-        else:
+        elif self._has_borrowed:
             self._stores.give_back(self._links)
 
     def start(self, node: str, request: HttpRequest) -> StoreCall:
@@ -413,6 +423,7 @@ class RequestGroup:
         # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
         now = time.monotonic()
         self._moved_since += self._links.advance(_TICK_SECONDS)
+        quiet = self._find_quiet(now) if self.pings else ()
         changed = [call for call, transfer in self._active.items() if transfer.ended]
         if changed or self._moved_since > (0 if self.counts_a_trickle else self.least_progress):
             self._note_progress()
@@ -420,7 +431,6 @@ class RequestGroup:
             self._finish(call, self._active[call].error)
 
         is_stuck = now - self._progressed_at > self.late_after
-        quiet = self._find_quiet(now) if self.pings and not is_stuck else ()
         for call, transfer in list(self._active.items()):
             if now - transfer.heard_at > self._patience:
                 self._finish(call, TimeoutError(f"silent for {self._patience:g} s"))
@@ -437,10 +447,12 @@ class RequestGroup:
 
     def _find_quiet(self, now: float) -> Collection[str]:
         since = now - self._stores.timing.quiet
-        if max(self._progressed_at, self._pinged_at) > since:
+        if max(self._progressed_at, self._pinged_at) > since or any(
+            each.ended for each in self._active.values()
+        ):
             return ()
         nodes = {call.node for call, each in self._active.items() if each.heard_at < since and not call.late}
-        quiet = self._stores.quiet(nodes) if 0 < len(nodes) <= _MOST_QUESTIONED else ()
+        quiet = self._stores.quiet(nodes, self._links) if 0 < len(nodes) <= _MOST_QUESTIONED else ()
         self._pinged_at = time.monotonic()
         return quiet
 
