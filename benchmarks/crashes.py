@@ -10,7 +10,7 @@ kill, kill-leader      the machine's processes are killed, and it starts again a
 silent, silent-leader  they stand still until the night is over, as after a power cut
 stutter                one machine's store runs for only a tenth of each second
 off                    that machine is down all night, which is what the others should be compared with
-new                    every worker has lost its scratch and its cache, and has just started
+new                    every worker has just started, and has lost its cache, as it has in all later scenes
 """
 
 import json
