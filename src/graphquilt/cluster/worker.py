@@ -87,14 +87,20 @@ class _Service:
         threading.Thread(target=self._follow_leaders, daemon=True).start()
         try:
             while True:
-                if (scheduler := self._leader) and await asyncio.to_thread(processes.listens, scheduler):
+                scheduler = self._leader
+                if await self._is_led_by(scheduler):
                     await self._work(scheduler)
-                    if scheduler == self._leader and await asyncio.to_thread(processes.listens, scheduler):
+                    if await self._is_led_by(scheduler):
                         break  # It has dropped us, so the fault may be ours.
                 await asyncio.sleep(LOOK_SECONDS)
         except Exception:
             log.exception("cannot work for the leader")
         os._exit(0)  # Returning would wait for ever for Dask's task that closes, and for our own threads.
+
+    async def _is_led_by(self, scheduler: str) -> bool:
+        """A leader that has died is named until another is elected, and Dask would keep calling it."""
+        listens = scheduler == self._leader != "" and await asyncio.to_thread(processes.listens, scheduler)
+        return listens and scheduler == self._leader
 
     def _follow_leaders(self) -> None:
         try:
