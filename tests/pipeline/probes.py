@@ -45,18 +45,16 @@ def named(done: Run, asked):
 
 def trained_pairs(done: Run):
     name, found = names(done), set()
-    step = next(name for name in ("revise", "weigh") if name in done.results)
-    for shard in range(len(done.results[step])):
-        numbers = handles.numbers(done.output("collect", shard, "nodes").handles)
-        nodes = [name[number] for number in numbers.tolist()]
-        arcs = done.output(step, shard, "adjacency").arcs
+    for partition in range(len(done.results["pack"])):
+        graph = done.output("pack", partition, "graph")
+        nodes, arcs = [name[number] for number in handles.numbers(graph.handles).tolist()], graph.arcs
         found |= {frozenset((nodes[a], nodes[b])) for a, b in zip(arcs.tails(), arcs.heads, strict=True)}
     return found
 
 
 def loose_nodes(done: Run):
     name = names(done)
-    sent = [result.blobs["ties"] for result in done.results["set_aside"]]
+    sent = [result.blobs["ties"] for result in done.results.get("set_aside") or done.results["pack"]]
     ties = (read_shuffle(done.blobs, Ties, sent, owner).rows for owner in range(sent[0].count))
     return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
 

@@ -27,6 +27,14 @@ def rows_of_a_day(random, day, has_times):
     return edge_table(*edges, **columns)
 
 
+def all_that_is_packed(done):
+    """A stash has another name than the same bytes with two copies."""
+    wanted = [
+        (ref, at) for each in done.results["pack"] for ref in each.blobs.values() for at in range(ref.count)
+    ]
+    return [each.facts for each in done.results["pack"]], list(map(bytes, done.blobs.read_sections(wanted)))
+
+
 @pytest.mark.parametrize("has_times", [False, True])
 def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path, monkeypatch, has_times):
     monkeypatch.setattr(held, "_SMALLEST_GIANT", 1000)
@@ -51,7 +59,7 @@ def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path,
         if previous:
             assert patched.spec.cache
             reread = run(spec.model_copy(update={"cache": None}), blobs)
-            assert patched.results["pack"] == reread.results["pack"]
+            assert all_that_is_packed(patched) == all_that_is_packed(reread)
             assert patched.summary["digest"] == reread.summary["digest"]
         giants.append(patched.output("collect", 0, "nodes").tails.has(held.Mark.GIANT).any())
         previous, cache = patched.manifest, patched.leave_cache()

@@ -16,7 +16,7 @@ from typing import (
 
 from graphquilt.dataflow import transport
 from graphquilt.dataflow.tasks import Facts, Replan, Result, Task
-from graphquilt.dataflow.transport import Lookup, Shuffle
+from graphquilt.dataflow.transport import Lookup, Runs, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -159,6 +159,8 @@ def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
     if is_a(field.kind, BlobRef):
         return [result.blobs.get(field.name) for result in results]
     refs = [result.blobs[field.name] for result in results]
+    if is_a(field.kind, Runs):
+        return [Runs(task.blobs, get_args(field.kind)[0], ref) for ref in refs]
     if is_a(field.kind, Frozen):
         documents = task.blobs.read_sections([(ref, 0) for ref in refs])
         return [field.kind.model_validate_json(bytes(document)) for document in documents]

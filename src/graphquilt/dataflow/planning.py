@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
 from functools import partial, reduce
-from types import UnionType
+from types import GenericAlias, UnionType
 from typing import (
     Any,
     Concatenate,
@@ -32,7 +32,7 @@ from typing import (
 from graphquilt.dataflow import outputs, transport, twins
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
-from graphquilt.dataflow.transport import Lookup, Shuffle
+from graphquilt.dataflow.transport import Lookup, Runs, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.formats import SCRATCH, STASHED, step_space
@@ -170,17 +170,11 @@ class StepFunction(Generic[P, R]):
         if stashed and saved:
             raise PlanError(f"{function.__name__} is saved and so is never repeated: it cannot be stashed")
 
-    def for_each(self, per: Per) -> Self:
-        """The same step, with a task for each of something else."""
-        divided = copy(self)
-        divided.per = per
-        return divided
-
-    def stashing(self) -> Self:
-        """The same step, `stashed`."""
-        stashed = copy(self)
-        stashed.stashed = True
-        return stashed
+    def stashing(self, is_stashed: bool) -> Self:
+        """The same step, `stashed` or not."""
+        changed = copy(self)
+        changed.stashed = is_stashed
+        return changed
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         arguments = self._signature.bind(*args, **kwargs).arguments
@@ -248,6 +242,15 @@ def total(output: Document) -> Document:
 def own(output: Lookup[AnyColumns]) -> Lookup[AnyColumns]:
     """Only the part of a lookup that was written by the task with the reader's index."""
     return _read_as("own", output)
+
+
+def in_runs(output: AnyColumns) -> Runs[AnyColumns]:
+    """The task's own columns, of which it unpacks only the runs that it needs."""
+    given = cast(Placeholder, output)
+    return cast(
+        Runs[AnyColumns],
+        replace(given, field=given.field._replace(kind=GenericAlias(Runs, given.field.kind))),
+    )
 
 
 def build(last: object, tasks: Mapping[Per, int], *, has_twins: bool = False) -> list[Step]:

@@ -157,6 +157,19 @@ def count_arcs_in(heads: I32, rows: int) -> I32:
     return counts
 
 
+@kernel(f"i8[::1]({ARCS})")
+def count_neighbours(bounds: I64, heads: I32, weights: F32) -> I64:
+    """About how many arcs `neighbourhoods` would leave each node. A pair is held out whole, or not at all."""
+    counts = np.empty(len(bounds) - 1, np.int64)
+    for node in range(len(counts)):
+        its, their = heads[bounds[node] : bounds[node + 1]], weights[bounds[node] : bounds[node + 1]]
+        count = int(len(its) > 0 and their[0] > 0)
+        for arc in range(1, len(its)):
+            count += (its[arc] != its[arc - 1]) & (their[arc] > 0)
+        counts[node] = min(count, MOST_ARCS)
+    return counts
+
+
 @kernel(f"void({ARCS}, f4[::1], f4[::1])")
 def _normalise(bounds: I64, heads: I32, weights: F32, by_head: F32, result: F32) -> None:
     for node in range(len(bounds) - 1):
@@ -216,7 +229,7 @@ def _neighbourhoods(
     sums = np.empty(most)
     done = np.uint64(0)
     for node in range(len(shares)):
-        count = _merge(raw, node, kinds, repeats, factors, merged, sums)
+        count = _merge(raw, node, kinds, repeats, factors, merged, sums) if shares[node] else 0
         whole = 0.0
         for at in range(count):
             whole += abs(sums[at])

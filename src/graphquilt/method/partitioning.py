@@ -138,7 +138,7 @@ def _bid(bounds: I64, heads: I32, weights: F32, labels: I32, pinned: Mask, parti
             prefetch_head(labels, heads, arc)
             place = labels[heads[arc]] + 1
             named[count] = place
-            count += tally[place] == 0
+            count += (tally[place] == 0) & (weights[arc] > 0)
             tally[place] += weights[arc]
             whole += weights[arc]
 

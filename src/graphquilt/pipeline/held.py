@@ -163,6 +163,17 @@ class RawArcs(ArcValues, _Lengths):
     def tails(self) -> I32:
         return np.arange(len(self.lengths), dtype=np.int32).repeat(self.lengths)
 
+    @cached_property
+    def _with_tickets(self) -> I64:
+        return np.flatnonzero(self.tickets != NO_TICKET)
+
+    def below(self, threshold: int) -> I64:
+        """The positions of the arcs that have a lower ticket."""
+        return np.asarray(self._with_tickets[self.tickets[self._with_tickets] < threshold])
+
+    def tails_of(self, arcs: I32 | I64) -> I64:
+        return np.asarray(self.bounds.searchsorted(arcs, side="right") - 1)
+
     def leaving(self, chosen: Mask) -> tuple[I32, I32]:
         """The positions of the arcs of the chosen rows, and their tails."""
         tails = np.flatnonzero(chosen[: len(self.lengths)]).astype(np.int32)

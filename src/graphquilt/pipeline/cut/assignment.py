@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I64, Columns, Mask, Ragged, Weights
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged, Weights
 from graphquilt.kernels.grouping import group, take
 from graphquilt.method import gate, partitioning
 from graphquilt.method.arcs import Arcs
@@ -59,12 +59,18 @@ class Assigned(Outputs):
 def assign(
     task: Task, nodes: HeldNodes, whereabouts: Whereabouts, adjacency: Adjacency, bids: Bids, prices: Prices
 ) -> Assigned:
-    """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
+    """Send each node, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
-    sent = np.flatnonzero((owners != task.index) | (not task.spec.keeps_cut)).astype(np.int32)
+    return send(task, nodes, whereabouts, adjacency.arcs, owners, np.ones(len(owners), np.bool_))
+
+
+def send(
+    task: Task, nodes: HeldNodes, whereabouts: Whereabouts, arcs: Arcs, owners: I32, go: Mask
+) -> Assigned:
+    sent = np.flatnonzero(go).astype(np.int32)
     order, bounds = group(owners[sent], layout(task.spec).partitions)
     sent = sent[order]
-    arcs = adjacency.arcs.of_nodes(sent)
+    arcs = arcs.of_nodes(sent)
     members = Members(
         **vars(whereabouts.take(sent)),
         handles=nodes.own[sent],

@@ -19,7 +19,7 @@ from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles, partitioning, tuning
-from graphquilt.method.arcs import MOST_ARCS, Arcs
+from graphquilt.method.arcs import MOST_ARCS, Arcs, count_neighbours
 from graphquilt.method.partitioning import NOWHERE
 from graphquilt.pipeline.common import (
     Adjacency,
@@ -34,7 +34,7 @@ from graphquilt.pipeline.frame.vectors import Cooccurrences
 from graphquilt.pipeline.held import HeldNodes, Mark, Marked, RawArcs, count_holders
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.index.weighing import trainable_arcs
+from graphquilt.pipeline.index.weighing import trainable_arcs, weighed
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import Wanted, answer
 
@@ -66,23 +66,23 @@ class Weighed(Outputs):
 @step("index", per="shard")
 def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Sequence[ShardSize]) -> Weighed:
     """Merge the arcs of the shard's nodes, and tell landmarks which other landmarks they occur with."""
-    arcs = trainable_arcs(task, nodes, raw, labels)
+    arcs = trainable_arcs(task, nodes, raw, labels, np.ones(len(nodes.own), np.bool_))
     return Weighed(
         adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-        terms=_terms(task, nodes.tails, arcs),
+        terms=_terms(task, nodes.tails, arcs.counts()),
         wanted=nodes.wanted,
         cooccurrences=Cooccurrences.of(task, nodes.handles, arcs, sizes),
     )
 
 
-def _terms(task: Task, own: Marked, arcs: Arcs) -> Terms:
+def _terms(task: Task, own: Marked, arc_counts: I64) -> Terms:
     """The slices of a giant cannot agree on a move."""
     is_fixed = own.has(Mark.GIANT)
     # A partition must also have room for the rows that its nodes' arcs were merged from.
     rows = np.minimum(handles.degrees(own.handles), MOST_ARCS).astype(np.int64)
-    of_residents = np.maximum(arcs.counts() + tuning.WORK_OF_A_NODE, rows // 2)
+    of_residents = np.maximum(arc_counts + tuning.WORK_OF_A_NODE, rows // 2)
     return Terms(
-        work=np.where(own.holders(task.spec) == task.index, of_residents, arcs.counts()),
+        work=np.where(own.holders(task.spec) == task.index, of_residents, arc_counts),
         fixed=np.where(is_fixed, own.homes(task.spec), np.int32(NOWHERE)),
     )
 
@@ -97,23 +97,16 @@ class FinalBids(Outputs):
     sample: SampledBids
 
 
-class Revised(FinalBids):
-    adjacency: Adjacency
-
-
-@step("cut", per="partition")
-def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> Revised:
-    """Merge the arcs of the partition's residents, and let those bid for where their neighbours were."""
-    arcs = trainable_arcs(task, nodes, raw, labels)
-    terms = _terms(task, nodes.tails, arcs)
+def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Night) -> FinalBids:
+    """Let a partition's residents bid for where their neighbours were. Raw arcs are good enough for that."""
+    arcs = weighed(task, nodes, raw, labels)
+    counts = count_neighbours(*arcs)
+    counts[nodes.tails.has(Mark.GIANT)] = MOST_ARCS // count_holders(task.spec)
+    terms = _terms(task, nodes.tails, counts)
     votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
     bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)
-    return Revised(
-        bids=Bids(bids),
-        sample=sample_bids(task, bids, terms.work),
-        adjacency=Adjacency(arcs.counts(), arcs.heads, arcs.weights),
-    )
+    return FinalBids(Bids(bids), sample_bids(task, bids, terms.work))
 
 
 class Roles(Columns):

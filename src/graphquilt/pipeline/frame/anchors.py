@@ -6,11 +6,10 @@ from typing import NamedTuple
 import numpy as np
 
 from graphquilt.dataflow import Lookup
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I64
 from graphquilt.kernels.grouping import distinct, renumber
 from graphquilt.kernels.quantization import decode, has_direction
 from graphquilt.method import gate, handles, tuning
-from graphquilt.method.arcs import Arcs, count_arcs_in
 from graphquilt.method.landmarks import LINKS, others_of
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.common import (
@@ -35,14 +34,18 @@ class Anchored(NamedTuple):
 
 def choose_anchors(
     nodes: I64,
-    arcs: Arcs,
+    arcs_in: I64,
+    owned: int,
     sample: GraphSample,
     frame: Lookup[FrameVectors],
     links: Lookup[Links] | None,
     sizes: Sequence[ShardSize],
 ) -> Anchored:
-    """Last night's frame has no `links`. The partition then holds out nodes of its own: see `starts`."""
-    own_landmarks, boundary = _nearby_landmarks(nodes, arcs.heads, owned=arcs.nodes, sizes=sizes)
+    """`nodes` are the partition's own, and then the other landmarks that so many of its arcs lead to.
+
+    Last night's frame has no `links`. The partition then holds out nodes of its own: see `starts`.
+    """
+    own_landmarks, boundary = _nearby_landmarks(nodes, arcs_in, owned, sizes)
     # The partition's own landmarks test it best, so they come first.
     nearby = np.concatenate([own_landmarks, boundary, sample.landmarks])
     held_out = nearby[:0]
@@ -61,7 +64,7 @@ def choose_anchors(
     wanted = np.concatenate([own_landmarks, sample.landmarks, boundary, held_out, context])
     if not links:
         wanted = wanted[has_direction(in_frame.codes)[np.searchsorted(known, wanted)]]
-    subgraph, rows = renumber(nodes[: arcs.nodes], wanted)
+    subgraph, rows = renumber(nodes[:owned], wanted)
     rows = np.unique(rows)
     landmarks = subgraph[rows]
     is_held_out = np.isin(landmarks, held_out)
@@ -78,10 +81,10 @@ def choose_anchors(
     return Anchored(subgraph, anchors, sample)
 
 
-def _nearby_landmarks(nodes: I64, heads: I32, owned: int, sizes: Sequence[ShardSize]) -> tuple[I64, I64]:
+def _nearby_landmarks(nodes: I64, arcs_in: I64, owned: int, sizes: Sequence[ShardSize]) -> tuple[I64, I64]:
     """The partition's own landmarks, and those on its boundary. The most arcs lead to the first of each."""
     rows = np.flatnonzero(is_landmark(nodes, sizes))
-    rows = rows[np.argsort(-count_arcs_in(heads, len(nodes))[rows], kind="stable")]
+    rows = rows[np.argsort(-arcs_in[rows], kind="stable")]
     room = max(int(owned * tuning.BOUNDARY_ANCHORS_PER_NODE), tuning.FEWEST_BOUNDARY_ANCHORS)
     return nodes[rows[rows < owned]], nodes[rows[rows >= owned][:room]]
 

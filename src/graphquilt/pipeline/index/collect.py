@@ -81,7 +81,8 @@ def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels) -> Shuffle[
 
 
 class Collected(Outputs):
-    nodes: HeldNodes
+    nodes: Cached[HeldNodes]
+    """No later night reads them, but so a twin makes their second copy too."""
     whereabouts: Whereabouts
     """Of its own rows."""
     arcs: Cached[RawArcs]
@@ -89,7 +90,6 @@ class Collected(Outputs):
     tails: Cached[Tails]
 
 
-@step("index", per="shard", twice=True, checkpoint=True)
 def collect(
     task: Task,
     announced: Shuffle[Announced],
@@ -134,6 +134,9 @@ def collect(
     arcs = RawArcs(**{name: take(added.pop(name), order) for name in _VALUES}, lengths=lengths, heads=heads)
     arcs = _merged(kept, stays, new_rows, arcs) if renumbered else arcs
     return Collected(nodes, whereabouts, arcs, *call_roll(task, nodes))
+
+
+collect_by_shard = step("index", per="shard", twice=True, checkpoint=True)(collect)
 
 
 def _merged(kept: RawArcs, stays: Mask, new_rows: I32, added: RawArcs) -> RawArcs:

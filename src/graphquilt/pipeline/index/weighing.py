@@ -3,7 +3,7 @@
 import numpy as np
 
 from graphquilt.dataflow import Task
-from graphquilt.kernels.columns import F32, I32, I64
+from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs, neighbourhoods
@@ -13,18 +13,23 @@ from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
 from graphquilt.pipeline.index.labels import Labels
 
 
-def trainable_arcs(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Arcs:
-    """One arc for each pair that is not held out. A hub gets only a sample of those."""
+def weighed(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) -> Arcs:
+    """The raw arcs with their final weights, which are zero for those that are held out."""
     weights = final_weights(task, labels, raw.kinds, raw.logarithms)
-    weights[raw.tickets < max(labels.reserve.sampled, labels.reserve.unseen)] = 0
+    weights[raw.below(max(labels.reserve.sampled, labels.reserve.unseen))] = 0
     if not task.spec.continues:
         weights[hidden_newest(task, nodes, raw, labels)] = 0
-    shares = np.ones(len(nodes.own), np.float32)
-    giants = nodes.tails.has(Mark.GIANT)
+    return Arcs(raw.bounds, raw.heads, weights)
+
+
+def trainable_arcs(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, wanted: Mask) -> Arcs:
+    """For the `wanted` rows, one arc for each pair that is not held out. A hub gets only a sample."""
+    arcs = weighed(task, nodes, raw, labels)
+    shares = wanted.astype(np.float32)
+    giants = nodes.tails.has(Mark.GIANT) & wanted
     sliced, tails = raw.leaving(giants)
-    counts = np.bincount(tails, raw.repeats[sliced] * (weights[sliced] > 0), len(shares))
+    counts = np.bincount(tails, raw.repeats[sliced] * (arcs.weights[sliced] > 0), len(shares))
     shares[giants] = counts[giants] / handles.degrees(nodes.own[giants])
-    arcs = Arcs(raw.bounds, raw.heads, weights)
     seed = derive(task.spec.settings.seed, "hubs")
     return neighbourhoods(arcs, raw.kinds, raw.repeats, nodes.handles, shares, seed)
 
@@ -53,11 +58,10 @@ def hidden_newest(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) ->
     period = labels.period
     if not period.cutoff:
         return np.empty(0, np.int64)
-    arcs: I64 = np.flatnonzero(raw.times > period.now - SECONDS[period.cutoff])
-    arcs = arcs[period.believed(raw.times[arcs]) != UNDATED]
-    if task.spec.continues:
-        arcs = arcs[raw.tickets[arcs] < labels.reserve.unseen]
-    tails = nodes.marked.take(raw.tails[arcs])
+    since = period.now - SECONDS[period.cutoff]
+    arcs = raw.below(labels.reserve.unseen) if task.spec.continues else np.flatnonzero(raw.times > since)
+    arcs = arcs[period.believed(raw.times[arcs]) > max(since, UNDATED)]
+    tails = nodes.marked.take(raw.tails_of(arcs))
     heads = nodes.marked.take(raw.heads[arcs])
     is_asked = tails.has(Mark.DRAWN) | heads.has(Mark.DRAWN)
     return np.asarray(arcs[is_asked & tails.has(Mark.ESTABLISHED) & heads.has(Mark.ESTABLISHED)])

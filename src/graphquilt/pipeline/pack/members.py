@@ -1,55 +1,58 @@
 """Joining the nodes that a partition has won into one graph."""
 
-from typing import NamedTuple
+from collections.abc import Sequence
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Task
-from graphquilt.kernels.columns import I64, Mask
-from graphquilt.kernels.grouping import bounds_of, group, joined, take
+from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.grouping import bounds_of, group, take
 from graphquilt.method.arcs import Arcs, count_arcs_in
-from graphquilt.pipeline.common import Adjacency
+from graphquilt.pipeline.common import ShardSize, is_landmark
 from graphquilt.pipeline.cut.assignment import Members
-from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import number_rows
 
 
-class Held(NamedTuple):
-    """What a partition has as a holder. It is empty if the shards are the holders."""
+class Share(NamedTuple):
+    """Some of a partition's members, in order of shard and rank, with heads that are `rows` of their own."""
 
-    handles: I64
+    members: I64
     whereabouts: Whereabouts
     arcs: Arcs
-    stays: Mask
+    rows: I64
+    arcs_in: I32
 
     @classmethod
-    def nothing(cls) -> "Held":
-        return cls(np.empty(0, np.int64), Whereabouts.empty(), Adjacency.empty().arcs, np.empty(0, np.bool_))
+    def of(cls, members: I64, whereabouts: Whereabouts, arcs: Arcs, rows: I64) -> Self:
+        return cls(members, whereabouts, arcs, rows, count_arcs_in(arcs.heads, len(rows)))
+
+    @classmethod
+    def received(cls, sent: Members, shards: int) -> Self:
+        """This uses them up, and joins the slices of each giant."""
+        members, places = number_rows(sent.handles[:0], sent.handles, shards)
+        rows, heads = number_rows(members[:0], sent.pop("head_handles"), shards)
+        order, bounds = group(places, len(members))
+        arcs = Arcs(bounds_of(sent.lengths), heads, sent.pop("weights")).of_nodes(order)
+        whereabouts = Whereabouts.concatenated([sent]).take(order[bounds[:-1]])
+        return cls.of(members, whereabouts, arcs._replace(bounds=arcs.bounds[bounds]), rows)
 
 
-def joined_members(task: Task, sent: Members, held: Held) -> tuple[I64, Arcs, Whereabouts]:
-    """The handle of every row, and the members' arcs and whereabouts.
+def with_landmarks(own: I64, shares: Sequence[Share], sizes: Sequence[ShardSize]) -> tuple[I64, I64]:
+    """The members and the other landmarks that they lead to, and how many arcs lead to each landmark."""
+    chosen = [(each, np.flatnonzero(is_landmark(each.rows, sizes) & (each.arcs_in > 0))) for each in shares]
+    nodes, rows = number_rows(own, np.concatenate([each.rows[at] for each, at in chosen]), len(sizes))
+    counts = np.concatenate([each.arcs_in[at] for each, at in chosen])
+    return nodes, np.bincount(rows, counts, len(nodes)).astype(np.int64)
 
-    The members come first and then their other neighbours, both in order of shard and rank.
-    """
-    shards = layout(task.spec).shards
-    rows, whereabouts, arcs, stays = held
-    leaving = arcs.of_nodes(np.flatnonzero(~stays).astype(np.int32))
-    is_head = count_arcs_in(arcs.heads, len(rows)) > count_arcs_in(leaving.heads, len(rows))
 
-    # The arcs that stay are numbered by their rows, which are far fewer.
-    own, members = number_rows(rows[:0], np.append(sent.handles, rows[: len(stays)][stays]), shards)
-    nodes, heads = number_rows(own, joined(sent.pop("head_handles"), rows[is_head]), shards)
-    new_rows = np.zeros(len(rows), np.int32)
-    heads, new_rows[is_head] = np.split(heads, [len(sent.weights)])
-    both = Arcs(
-        bounds_of(np.append(sent.lengths, arcs.counts())),
-        joined(heads, take(new_rows, arcs.heads)),
-        joined(sent.weights, arcs.weights),
-    )
-    order, bounds = group(members, len(own))
-    chosen = np.flatnonzero(np.append(np.ones(len(sent.lengths), np.bool_), stays)).astype(np.int32)[order]
-    arcs = both.of_nodes(chosen)
-    whereabouts = Whereabouts.concatenated([sent, whereabouts]).take(chosen[bounds[:-1]])
-    return nodes, arcs._replace(bounds=arcs.bounds[bounds]), whereabouts  # This joins the slices of a giant.
+def joined_arcs(shares: Sequence[Share], places: Sequence[I32], heads: Sequence[I32], owned: int) -> Arcs:
+    """Each share's members have these `places`, and those of its rows that arcs lead to are these `heads`."""
+    joined = None
+    for share, its_places, its_heads in zip(shares, places, heads, strict=True):
+        new_rows, counts = np.zeros(len(share.rows), np.int32), np.zeros(owned, np.int64)
+        new_rows[np.flatnonzero(share.arcs_in)], counts[its_places] = its_heads, share.arcs.counts()
+        arcs = Arcs(bounds_of(counts), take(new_rows, share.arcs.heads), share.arcs.weights)
+        joined = joined.joined(arcs) if joined else arcs
+    assert joined
+    return joined

@@ -7,24 +7,21 @@ import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Ragged, RaggedBy
-from graphquilt.kernels.grouping import inverse, renumber, take
+from graphquilt.kernels.grouping import inverse, renumber
 from graphquilt.method.negatives import Population
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.common import (
-    Adjacency,
     FrameVectors,
     Graph,
     Links,
     Nodes,
-    Owners,
     Rows,
     ShardSize,
 )
 from graphquilt.pipeline.cut.assignment import Members, Probes
 from graphquilt.pipeline.frame.anchors import choose_anchors
 from graphquilt.pipeline.graph_sample import GraphSample
-from graphquilt.pipeline.held import HeldNodes
-from graphquilt.pipeline.pack.members import Held, joined_members
+from graphquilt.pipeline.pack.members import Share, joined_arcs, with_landmarks
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import ask, number_rows
 
@@ -81,34 +78,43 @@ def pack(
     offered: Lookup[Nodes],
     links: Lookup[Links] | None,
     sizes: Sequence[ShardSize],
-    held: HeldNodes | None = None,
-    whereabouts: Whereabouts | None = None,
-    adjacency: Adjacency | None = None,
-    owners: Owners | None = None,
 ) -> Packed:
     """Put together the partition's nodes and arcs, and its anchors with their frame vectors."""
-    kept = Held.nothing()
-    if held and whereabouts and adjacency and owners:
-        kept = Held(held.handles, whereabouts, adjacency.arcs, owners.partitions == task.index)
-    nodes, arcs, whereabouts = joined_members(task, sent.rows, kept)
-    own = nodes[: arcs.nodes]
-    heads = arcs.heads
+    return packed(task, [Share.received(sent.rows, len(sizes))], frame, offered, links, sizes)
+
+
+def packed(
+    task: Task,
+    shares: Sequence[Share],
+    frame: Lookup[FrameVectors],
+    offered: Lookup[Nodes],
+    links: Lookup[Links] | None,
+    sizes: Sequence[ShardSize],
+) -> Packed:
+    def numbered(first: I64, others: list[I64]) -> tuple[I64, list[I32]]:
+        nodes, rows = number_rows(first, np.concatenate(others), len(sizes))
+        return nodes, np.split(rows, np.cumsum([len(each) for each in others[:-1]], dtype=np.int64))
+
+    own, places = numbered(np.empty(0, np.int64), [each.members for each in shares])
     sample = GraphSample.draw(task, offered, sizes)
-    subgraph, anchors, sample = choose_anchors(nodes, arcs, sample, frame, links, sizes)
-    in_order, new_rows = renumber(subgraph, np.concatenate([nodes, sample.landmarks, sample.others]))
-    cut_arcs = int(np.count_nonzero(heads >= len(own)))
-    enquiries, enquired = _enquire(in_order, arcs.counts() * task.spec.continues, len(sizes))
+    nearby, arcs_in = with_landmarks(own, shares, sizes)
+    subgraph, anchors, sample = choose_anchors(nearby, arcs_in, len(own), sample, frame, links, sizes)
+    ends = [each.rows[np.flatnonzero(each.arcs_in)] for each in shares]
+    nodes, heads = numbered(subgraph, ends)
+    nodes, sampled = renumber(nodes, np.append(sample.landmarks, sample.others))
+    arcs = joined_arcs(shares, places, heads, len(own))
+    cut_arcs = int(np.count_nonzero(arcs.heads >= len(own)))
+    enquiries, enquired = _enquire(nodes, arcs.counts() * task.spec.continues, len(sizes))
+    whereabouts = Whereabouts.concatenated([each.whereabouts for each in shares])
     return Packed(
-        graph=Graph(
-            lengths=arcs.counts(), heads=take(new_rows, heads), weights=arcs.weights, handles=in_order
-        ),
+        graph=Graph(lengths=arcs.counts(), heads=arcs.heads, weights=arcs.weights, handles=nodes),
         anchors=anchors,
-        sample=NodeSample(new_rows[len(nodes) :], sample.represents(sizes)),
+        sample=NodeSample(sampled, sample.represents(sizes)),
         enquiries=enquiries,
         enquired=enquired,
-        whereabouts=whereabouts,
+        whereabouts=whereabouts.take(inverse(np.concatenate(places))),
         probes=Probes.of(nodes, arcs),
-        size=PartitionSize(subgraph_rows=len(subgraph), arcs=len(heads), cut_arcs=cut_arcs),
+        size=PartitionSize(subgraph_rows=len(subgraph), arcs=len(arcs.heads), cut_arcs=cut_arcs),
     )
 
 

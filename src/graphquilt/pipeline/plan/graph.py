@@ -5,12 +5,13 @@ from functools import partial
 from typing import NamedTuple
 
 from graphquilt.dataflow import Lookup, every, joined, own, total
-from graphquilt.dataflow.planning import Per
+from graphquilt.dataflow.planning import in_runs
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
+from graphquilt.pipeline import kept_cut
 from graphquilt.pipeline.common import FrameVectors, Nodes, Owners
 from graphquilt.pipeline.cut.assignment import Assigned, assign
-from graphquilt.pipeline.cut.votes import Voted, first_vote, last_vote, price, revise, vote, weigh
+from graphquilt.pipeline.cut.votes import Voted, first_vote, last_vote, price, vote, weigh
 from graphquilt.pipeline.facts import Census
 from graphquilt.pipeline.frame.recall import Recalled, recall
 from graphquilt.pipeline.frame.seeds import apply_planes, fit_planes, settle_seeds, vote_on_seeds
@@ -18,7 +19,7 @@ from graphquilt.pipeline.frame.vectors import Linked, Round, blur, diffuse, link
 from graphquilt.pipeline.held import keeps_holders
 from graphquilt.pipeline.index.approval import approve
 from graphquilt.pipeline.index.census import census
-from graphquilt.pipeline.index.collect import Collected, collect, forward
+from graphquilt.pipeline.index.collect import Collected, collect_by_shard, forward
 from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
 from graphquilt.pipeline.index.kept import survey_kept, take_stock
 from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
@@ -29,6 +30,7 @@ from graphquilt.pipeline.index.route import route
 from graphquilt.pipeline.index.stamps import Checked, check_stamps
 from graphquilt.pipeline.pack.neighbours import Found, find_neighbours
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
+from graphquilt.pipeline.publish.edges import SetAside, set_aside_by_shard
 from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
 
 
@@ -40,9 +42,8 @@ class Partitioned(NamedTuple):
     checked: Checked
     compared: Compared | None
     census: Census
-    held: Collected
     recalled: Recalled
-    owners: Owners
+    aside: SetAside
     packed: Packed
     neighbours: Found
     introduced: Introduced
@@ -54,29 +55,32 @@ def partition(spec: RunSpec) -> Partitioned:
     listed, numbered, checked, compared, held, recalled, take_census = _index(spec)
 
     # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
-    if spec.keeps_cut:
-        revised = revise(nodes=held.nodes, raw=held.arcs, labels=listed.labels, night=listed.night)
-        prices = price(sample=joined(revised.sample))
-        assigned = assign.for_each("partition")(
-            held.nodes, held.whereabouts, revised.adjacency, revised.bids, prices
+    on_workers = spec.cache is not None and spec.cache.on_workers
+    labels, sizes = listed.labels, every(numbered.size)
+    packed: Packed
+    aside: SetAside
+    if isinstance(held, kept_cut.Revised):
+        prices = price(sample=joined(held.sample))
+        assigned = kept_cut.assign(
+            held.nodes, held.whereabouts, in_runs(held.arcs), held.bids, prices, labels
         )
         counts = take_census()  # All that follows waits for it.
-        # Its inputs are no stashes in turn, so that a full disk can do without the kept arcs.
-        packed = pack.stashing()(
+        packed = aside = kept_cut.pack.stashing(on_workers)(
             sent=assigned.members,
+            nodes=held.nodes,
+            whereabouts=held.whereabouts,
+            raw=held.arcs,
+            owners=assigned.owners,
             frame=recalled.frame,
             offered=recalled.offered,
-            links=None,
-            sizes=every(numbered.size),
-            held=held.nodes,
-            whereabouts=held.whereabouts,
-            adjacency=revised.adjacency,
-            owners=assigned.owners,
+            sizes=sizes,
+            labels=labels,
         )
     else:
         counts = take_census()
-        assigned, packed = _cut_anew(spec, numbered, held, recalled, listed.labels)
-    last_night = read_last_night(packed.whereabouts) if spec.previous else None
+        assigned, packed = _cut_anew(spec, numbered, held, recalled, labels)
+        aside = set_aside_by_shard(nodes=held.nodes, raw=held.arcs, owners=assigned.owners, labels=labels)
+    last_night = read_last_night.stashing(on_workers)(packed.whereabouts) if spec.previous else None
     steady = last_night.told if last_night and spec.keeps_halo else None
     introduced = introduce(
         packed.enquiries, numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks, steady
@@ -88,9 +92,8 @@ def partition(spec: RunSpec) -> Partitioned:
         checked,
         compared,
         counts,
-        held,
         recalled,
-        assigned.owners,
+        aside,
         packed,
         neighbours,
         introduced,
@@ -125,7 +128,7 @@ def _index(
         compared = compare_days(labels=labels, merged=joined(merged.by_table))
     new_rows = compared.new_rows if compared and spec.follows else None
     approved = approve(labels=labels, counts=total(numbered.counts))
-    held = collect.for_each(holder(spec))(
+    held = (kept_cut.collect if spec.keeps_cut else collect_by_shard)(
         announced=numbered.announced,
         routed=routed.arcs,
         forwarded=forwarded,
@@ -149,10 +152,6 @@ def _index(
         kept_edges=every(kept.fingerprints) if kept else (),
     )
     return listed, numbered, checked, compared, held, recalled, take_census
-
-
-def holder(spec: RunSpec) -> Per:
-    return "partition" if spec.keeps_cut else "shard"
 
 
 def _cut_anew(

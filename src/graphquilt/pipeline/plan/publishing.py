@@ -6,10 +6,10 @@ from graphquilt.dataflow import every, joined, total
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Holdout
-from graphquilt.pipeline.plan.graph import Partitioned, holder
+from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.plan.training import Embedded
 from graphquilt.pipeline.publish.contests import Described, describe_ends
-from graphquilt.pipeline.publish.edges import SetAside, set_aside
+from graphquilt.pipeline.publish.edges import SetAside
 from graphquilt.pipeline.publish.exams import Chosen, pose_questions, set_exams
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import inspect
@@ -30,9 +30,8 @@ class Prepared(NamedTuple):
 
 def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
     """This needs no trained vector, and so runs before the training."""
-    labels, held, owners, members = graph.listed.labels, graph.held, graph.owners, graph.introduced.members
+    labels, aside, members = graph.listed.labels, graph.aside, graph.introduced.members
     has_times = spec.snapshot.has_times
-    aside = set_aside.for_each(holder(spec))(nodes=held.nodes, raw=held.arcs, owners=owners, labels=labels)
     chosen = set_exams(found=joined(aside.tests), labels=labels)
     described = describe_ends(
         edges=chosen.edges,

@@ -75,15 +75,12 @@ class _Holder(NamedTuple):
 
     def send(self, rows: T, arcs: I32 | I64) -> Shuffle[T]:
         """Each row goes to the owner of its arc's tail."""
-        owners = self.owners.partitions.take(self.tails(arcs))
+        owners = self.owners.partitions.take(self.raw.tails_of(arcs))
         return Shuffle.by(rows, owners, layout(self.task.spec).partitions)
-
-    def tails(self, arcs: I32 | I64) -> I64:
-        return np.asarray(self.raw.bounds.searchsorted(arcs, side="right") - 1)
 
     def tests(self, sampled: I64, newest: I64) -> TestEdges:
         arcs = np.append(sampled, newest)
-        ends = self.tails(arcs), self.raw.heads[arcs]
+        ends = self.raw.tails_of(arcs), self.raw.heads[arcs]
         sources, targets = (handles.numbers(self.nodes.handles[rows]) for rows in ends)
         edges = Edges(sources, self.raw.kinds[arcs] >> 1, targets)
         period = self.labels.period
@@ -131,7 +128,7 @@ class _Holder(NamedTuple):
         types, _ = handles.types_and_grades(nodes.handles)
         traits = (types << _TYPE_SHIFT | nodes.marks & (_SAMPLED | _DRAWN)).astype(np.uint8)
         hidden = hidden_newest(task, nodes, raw, labels)
-        newest = hidden[(raw.kinds[hidden] & 1 == 0) & (traits[self.tails(hidden)] & _DRAWN > 0)]
+        newest = hidden[(raw.kinds[hidden] & 1 == 0) & (traits[self.raw.tails_of(hidden)] & _DRAWN > 0)]
         arcs, tails, roles = _roles(
             raw.bounds, raw.heads, raw.kinds, raw.tickets, traits, labels.reserve.sampled
         )
@@ -192,7 +189,6 @@ def _roles(
     return arcs[:found], tails[:found], roles[:found]
 
 
-@step("pack", per="shard")
 def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels: Labels) -> SetAside:
     """Find the exams' edges and the loose nodes' arcs, and sum up how old each node's edges are."""
     holder = _Holder(task, nodes, raw, owners, labels)
@@ -218,3 +214,6 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
         past_of_volunteers=Past.of_holder(nodes, raw),
         latest_of_volunteers=of_volunteers,
     )
+
+
+set_aside_by_shard = step("pack", per="shard")(set_aside)
