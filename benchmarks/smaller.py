@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 import graphquilt
 from benchmarks.common import add_graph_options, chosen_graph, make_parser, print_table, recall
 from benchmarks.nights import write_churned
-from graphquilt.published.axes import Axes
+from graphquilt.published.format import Axes
 from graphquilt.published.scan import vectors_of
 from graphquilt.reader import Run
 

@@ -29,7 +29,6 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Chosen, Pin
 from graphquilt.published import index, lookup
-from graphquilt.published.axes import Axes
 from graphquilt.published.export.options import (
     Baseline,
     ExportOptions,
@@ -39,7 +38,7 @@ from graphquilt.published.export.options import (
     place_named,
 )
 from graphquilt.published.filter_rule import Relations, listed_ids
-from graphquilt.published.format import BiasFormula, Manifest, NodeType
+from graphquilt.published.format import Axes, BiasFormula, Manifest, NodeType
 from graphquilt.published.ids import (
     Id,
     Ids,

@@ -16,10 +16,9 @@ from functools import cache
 from itertools import combinations
 from typing import Literal, NamedTuple
 
-from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.cluster.marks import Head, Mark, highest_head
 from graphquilt.cluster.membership.witnesses import Panel
 from graphquilt.home.description import quorum_of
-from graphquilt.storage.catalog.head import Head
 
 Chain = str
 """One letter for each commit."""

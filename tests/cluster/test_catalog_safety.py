@@ -11,14 +11,13 @@ import pytest
 from graphquilt.cluster import reports, restore
 from graphquilt.cluster.chain import HEAD, Chain, Link
 from graphquilt.cluster.health import cluster_status
-from graphquilt.cluster.marks import highest_head
+from graphquilt.cluster.marks import HEAD_KEY, Head, highest_head
 from graphquilt.cluster.membership import checkup
 from graphquilt.cluster.membership.etcd import Admin
 from graphquilt.errors import OutcomeUnknownError, RefusedError, UnavailableError
 from graphquilt.home import Port
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.catalog import etcd
-from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from support.services import flip_in_place
 from tests.cluster.members import (
     MEMBERS,

@@ -5,8 +5,8 @@ import pytest
 from graphquilt.cluster import restore
 from graphquilt.cluster.chain import Link
 from graphquilt.cluster.forks import epoch_to_mend, prove_a_fork
+from graphquilt.cluster.marks import Head
 from graphquilt.errors import RefusedError
-from graphquilt.storage.catalog.head import Head
 from tests.cluster.members import A, B, assert_whole, disk_of, four, write
 from tests.cluster.test_memory_snapshots import KEY
 from tests.local_cluster import LocalCluster

@@ -10,9 +10,9 @@ import pytest
 
 from graphquilt.cluster.chain import Chain
 from graphquilt.cluster.gateway import Gateway
+from graphquilt.cluster.marks import HEAD_KEY, Head
 from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.etcd import as_text
-from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from support.crowds import upload_at_once
 from tests.local_cluster import LocalCluster
 

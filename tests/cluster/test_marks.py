@@ -5,9 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.cluster.marks import Head, Mark, highest_head
 from graphquilt.cluster.membership.witnesses import Witness
-from graphquilt.storage.catalog.head import Head
 
 
 def test_no_flipped_bit_makes_a_head_pass_for_another() -> None:

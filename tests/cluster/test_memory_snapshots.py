@@ -9,13 +9,12 @@ from pathlib import Path
 import pytest
 
 from graphquilt.cluster import reports, restore
-from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.marks import Head, Mark
 from graphquilt.cluster.membership.etcd import Peer, running_etcd
 from graphquilt.cluster.membership.member_disk import SLOTS
 from graphquilt.cluster.membership.witnesses import MARK_PATH
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Port
-from graphquilt.storage.catalog.head import Head
 from tests.cluster.members import (
     MEMBERS,
     A,

@@ -5,10 +5,9 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.marks import Head, Mark
 from graphquilt.cluster.membership.starting import Evidence
 from graphquilt.home import ClusterDescription
-from graphquilt.storage.catalog.head import Head
 from tests.cluster.test_warnings import report
 
 EPOCH = "0123456789abcdef"

@@ -5,10 +5,9 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.cluster import forks
-from graphquilt.cluster.marks import Mark, highest_head
+from graphquilt.cluster.marks import Head, Mark, highest_head
 from graphquilt.cluster.membership.checkup import AGREEMENT
 from graphquilt.errors import UnavailableError
-from graphquilt.storage.catalog.head import Head
 from tests.known_bugs.expected import open_bug, where_it_shows
 
 

@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 
 from graphquilt.home import Home
-from graphquilt.runs import completion
+from graphquilt.runs import unknown
 from graphquilt.storage.catalog.holds import LIVE
 from tests.local_cluster import LocalCluster, eventually
 from tests.runs.commands import Commands
@@ -14,7 +14,7 @@ from tests.runs.test_unknown_runs import is_there, write
 
 def test_cancel_says_that_it_keeps_the_work_of_a_driver_that_died_as_it_published(nights):
     work = write(nights, run := nights.submit("monday"))
-    completion.store(nights.blobs, run)
+    unknown.store_completion(nights.blobs, run)
     cancelled = nights.command("cancel", "monday")
     assert cancelled.exit_code == 1 and "--unpublished" in str(cancelled.exception)
     assert is_there(nights, work) and nights.ledger.run("monday").state == "cancelled"
@@ -27,7 +27,7 @@ def test_an_operator_gives_up_the_work_of_one_run_by_its_name(nights):
     work = {}
     for run_id in ("monday", "tuesday"):
         work[run_id] = write(nights, run := nights.submit(run_id))
-        completion.store(nights.blobs, run)
+        unknown.store_completion(nights.blobs, run)
     nights.ledger.cancel("monday")
     assert nights.command("cancel", "tuesday", "--unpublished").exit_code == 0
     assert not any(map(run.owns, nights.blobs.spaces()))

@@ -12,7 +12,7 @@ from graphquilt.driver.driver import Driver
 from graphquilt.driver.recorder import End
 from graphquilt.home import Home
 from graphquilt.pipeline.plan import plan
-from graphquilt.runs import completion
+from graphquilt.runs import unknown
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.catalog.holds import Holds
@@ -203,7 +203,10 @@ def test_a_failed_runs_work_stays_while_silent_stores_may_have_its_completion(ni
 def test_a_completion_is_kept_and_repaired_with_its_run(nights):
     nights.publish("monday")
     nights.clean_up(keep=1)
-    assert completion.of(nights.ledger.run("monday")).ref in Inventory(nights.ledger, nights.blobs).all_kept()
+    assert (
+        unknown.completion_of(nights.ledger.run("monday")).ref
+        in Inventory(nights.ledger, nights.blobs).all_kept()
+    )
 
 
 @pytest.mark.parametrize("was_published", [True, False])
@@ -259,7 +262,7 @@ def test_a_revived_night_is_cared_for_after_its_completion_has_gone(nights):
     back_up(nights)
     nights.complete(night)
     nights.complete(submit_refresh(nights, "noon"))
-    nights.blobs.sweep(completion.of(night).ref.space)
+    nights.blobs.sweep(unknown.completion_of(night).ref.space)
     put_back(nights)
     for _ in "before retention has looked", "and after":
         kept = Inventory(nights.ledger, nights.blobs).all_kept()

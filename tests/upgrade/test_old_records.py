@@ -16,8 +16,7 @@ import pytest
 import graphquilt
 from graphquilt.errors import GraphquiltError, HeldError, UsageError
 from graphquilt.home import Home
-from graphquilt.published.axes import Axes
-from graphquilt.published.format import read_vector_tables
+from graphquilt.published.format import Axes, read_vector_tables
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from tests import earlier_homes
 from tests.earlier_homes import command

@@ -16,6 +16,7 @@ from pydantic import ValidationError, model_validator
 
 from graphquilt.cluster import reports
 from graphquilt.cluster.etcd_database import read_database
+from graphquilt.cluster.marks import HEAD_KEY, Head
 from graphquilt.cluster.membership.etcd import Admin, etcd_alone
 from graphquilt.cluster.membership.member_disk import KeptDatabase, MemberDisk
 from graphquilt.errors import UnavailableError, UsageError
@@ -23,7 +24,6 @@ from graphquilt.home import Home, Node
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming, key_span
 from graphquilt.storage.catalog.etcd_members import Json
-from graphquilt.storage.catalog.head import HEAD_KEY, Head
 from graphquilt.storage.catalog.holds import (
     BEGUN,
     HOLD_SECONDS,

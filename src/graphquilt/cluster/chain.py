@@ -14,11 +14,11 @@ from functools import partial
 from typing import Final, NamedTuple
 
 from graphquilt.cluster.gateway import LAST_READER_LEASE
+from graphquilt.cluster.marks import HEAD_KEY, Head, new_nonce
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.etcd import as_text
 from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError
-from graphquilt.storage.catalog.head import HEAD_KEY, Head, new_nonce
 
 HEAD: Final = {"key": as_text(HEAD_KEY.encode())}
 """The request that reads the head."""

@@ -272,7 +272,7 @@ def _some(names: list[str]) -> str:
 
 
 def weaknesses(cluster: ClusterDescription) -> Iterator[str]:
-    """Whether a cluster, as cluster.toml lays it out, would go on without any one of its zones.
+    """Why a cluster, as cluster.toml lays it out, would not go on without any one of its zones.
 
     A cluster that has no zones has none of these.
     """

@@ -91,7 +91,7 @@ class Opinions:
     machine that has been wrong before. A machine that is wrong where no other does the same task goes
     unnoticed.
 
-    What the machines have answered to one task, while that is not settled.
+    It has what the machines have answered to one task, while that is not settled.
     """
 
     since: float

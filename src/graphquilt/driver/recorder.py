@@ -14,7 +14,7 @@ from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError, OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
 from graphquilt.pipeline.facts import RunFacts
-from graphquilt.runs import completion, promotion, receipt_batches
+from graphquilt.runs import promotion, receipt_batches, unknown
 from graphquilt.runs.ledger import (
     CURRENT,
     HISTORY_ENTRIES,
@@ -199,13 +199,13 @@ class Recorder:
         completed = Stored(run.changed(**promotion.carried_on(run, current)), stored.revision)
         expect = {LEADER: self._fence, CURRENT: pointer.revision}
         crash_point("before-publication")
-        is_first = self._blobs and completion.store(self._blobs, run)
+        is_first = self._blobs and unknown.store_completion(self._blobs, run)
         if reason is None and self._ledger.publish(completed, expect=expect):
             return "published"
         if reason and self._ledger.hold_back(completed, brief(reason), concerns, expect=expect):
             return "held"
         if self._blobs and is_first:
-            completion.withdraw(self._ledger, self._blobs, run)
+            unknown.withdraw_completion(self._ledger, self._blobs, run)
         return None
 
     def _stop(self, stored: Stored, end: End) -> State | None:

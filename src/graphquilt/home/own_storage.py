@@ -18,7 +18,6 @@ from graphquilt.storage.catalog import (
     generations,
     log_end,
     ownership,
-    put_back,
 )
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import NotWrittenError
@@ -94,7 +93,7 @@ class OwnStorage:
             return bool(
                 self._generation or self._existing_log() or self.blobs().spaces() or self._restored_logs()
             )
-        except (CatalogDamagedError, UpgradeNeededError, log_end.CutShortError, put_back.PutBackError):
+        except (CatalogDamagedError, UpgradeNeededError, log_end.CutShortError, log_end.PutBackError):
             return True
 
     def peek(self) -> commit_log.State:
@@ -161,7 +160,7 @@ class OwnStorage:
     def record_the_notes_time(self) -> None:
         if self._bucket:
             with suppress(AccessDeniedError):  # A reader's keys may not write.
-                put_back.record(self.files(), is_guarded=self._is_guarded)
+                log_end.record_time(self.files(), is_guarded=self._is_guarded)
 
     def require_whole(self) -> None:
         log_end.require_whole(self._log_files(), self.new_log().peek)
@@ -180,7 +179,7 @@ class OwnStorage:
 
     def guard_if_put_back(self) -> None:
         """`mend_the_logs_end` then lets others in. Check the blobs first: a missing one got no spare."""
-        if self._bucket and put_back.is_exposed(self.files()):
+        if self._bucket and log_end.is_exposed(self.files()):
             from graphquilt.storage.blobs import bucket_blobs, late_deletions
 
             late_deletions.guard_all(self.files(), bucket_blobs.FOLDER)
@@ -194,7 +193,7 @@ class OwnStorage:
             state = self.new_log().peek()
             end = log_end.End(state.revision, state.log)
             if self._bucket:
-                put_back.expose(self.files(), end)
+                log_end.expose(self.files(), end)
             log_end.LogEnd(self._log_files()).write(end)
 
     def _log_files(self) -> "Bucket | FolderFiles":
@@ -225,7 +224,7 @@ class OwnStorage:
         if logs.needs_the_command(self._log_files()):
             raise UpgradeNeededError(self._location)
         if self._bucket and not self._is_guarded:
-            put_back.require_unexposed(self.files())
+            log_end.require_unexposed(self.files())
         return log
 
     def new_log(self) -> BucketCatalog:

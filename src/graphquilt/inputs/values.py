@@ -234,7 +234,7 @@ def repeated(text: str | None, rows: int) -> pa.DictionaryArray:
 
 
 def cast_or_null(given: pa.ChunkedArray, to: pa.DataType) -> pa.ChunkedArray:
-    """Converting a column in which some values may have no conversion. Those become null.
+    """Convert a column in which some values may have no conversion. Those become null.
 
     Some text has the right form and still no value, such as the 30th of February.
     """
@@ -258,7 +258,7 @@ def matching(text: pa.ChunkedArray, pattern: str) -> pa.ChunkedArray:
 
 
 def times_in(text: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Reading times that are text: ISO 8601, and the variants of it that databases print.
+    """Read times that are text: ISO 8601, and the variants of it that databases print.
 
     A form that has two readings is never guessed at, such as 01/02/2027 or the zone CST.
 

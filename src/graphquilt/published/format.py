@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import lru_cache
-from typing import Any, NamedTuple, Self
+from typing import Annotated, Any, Final, NamedTuple, Self
 
 import numpy as np
 from pydantic import Field, JsonValue, TypeAdapter, model_validator
@@ -10,19 +10,21 @@ from pydantic import Field, JsonValue, TypeAdapter, model_validator
 from graphquilt.dataflow.transport import Lookup
 from graphquilt.errors import UsageError, brief
 from graphquilt.forks import cached_property
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns
+from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Width
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.linalg import unit
+from graphquilt.kernels.linalg import cross_products, multiply, svd, unit
 from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.bias import TEMPERATURE, Ranking
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.expiry import Reach
 from graphquilt.method.recency import UNDATED
-from graphquilt.settings import Frozen
+from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _FEW_SHARDS = 16
 _TABLES = TypeAdapter(list[BlobRef])
+_SAMPLED_TABLES: Final = 256
+_SAMPLED_ROWS: Final = 32_768
 
 
 class NodeType(Frozen):
@@ -102,7 +104,7 @@ class Outline(Frozen):
     ranking: Ranking = Ranking(temperature=TEMPERATURE)
     has_stamps: bool = False
     has_axes: bool = False
-    """Whether the manifest's last section but one has them: see `published.axes`."""
+    """Whether the manifest's last section but one has them: see `Axes`."""
 
 
 class Manifest(Frozen):
@@ -306,3 +308,45 @@ class BiasFormula(NamedTuple):
         for lift in self.lifts:
             biases[(types == lift.type) & degrees.have_only_others(lift.sales)] += np.float32(lift.amount)
         return biases
+
+
+class Axes(Columns):
+    """The principal axes of a run's vectors, onto which an export in fewer dimensions projects them.
+
+    The first run of a space fits them, and each run that continues another copies them into its own manifest.
+    So reduced vectors are comparable whenever whole ones are, and a run needs no other in order to give them.
+    """
+
+    directions: Annotated[F32, Width(DIMENSION)]
+    """Orthonormal rows, the most important first."""
+
+    @classmethod
+    def fit(cls, blobs: Blobs, tables: Sequence[BlobRef]) -> Self:
+        """Runs of version 0.4 and earlier have no axes but these, so the result must never change."""
+        tables = [table for table in tables[:: len(tables) // _SAMPLED_TABLES + 1] if table.count]
+        stride = sum(table.count for table in tables) // _SAMPLED_ROWS + 1
+        # This turns no axis, and gives a graph of a few nodes all 128 of them.
+        moments = np.eye(DIMENSION, dtype=np.float32)
+        if rows := [(table, np.arange(0, table.count, stride, dtype=np.uint32)) for table in tables]:
+            sample = published_vectors(blobs.gather_rows(rows))
+            moments += cross_products(sample, sample)
+        directions, variances, _ = svd(moments)
+        return cls(directions[np.argsort(-variances, kind="stable")])
+
+    @classmethod
+    def read(cls, blobs: Blobs, manifest: BlobRef, lost: Sequence[str] = ()) -> Self:
+        """`lost` are the digests of the run's blobs that cannot be read."""
+        if not read_outline(blobs, manifest).has_axes:
+            tables = read_vector_tables(blobs, manifest)
+            return cls.fit(blobs, [table for table in tables if table.digest not in lost])
+        [section] = blobs.read_sections([(manifest, manifest.count - 2)])
+        return cls(np.frombuffer(bytearray(section), np.float32).reshape(DIMENSION, DIMENSION))
+
+    def reduce(self, vectors: F32, dimensions: int) -> F32:
+        """Unit vectors, in which all but so many of the 128 numbers are zero."""
+        matrix = np.zeros((DIMENSION, DIMENSION), np.float32)
+        matrix[:, :dimensions] = self.directions[:dimensions].T
+        return unit(multiply(vectors, matrix), in_place=True)
+
+
+NO_AXES: Final = Axes(np.empty((0, DIMENSION), np.float32))

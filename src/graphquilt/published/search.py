@@ -42,7 +42,7 @@ _ENTRIES_AT_ONCE: Final = 262_144
 
 
 class Router:
-    """Choosing the cells that promise a query most: the cosine with their centre, plus their highest bias.
+    """Chooses the cells that promise a query most: the cosine with their centre, plus their highest bias.
 
     A query meets every centre. See journal/bug-k17-groups-of-centres-hid-the-best.md.
     """

@@ -18,7 +18,7 @@ from graphquilt.errors import BlobLostError, GraphquiltError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import completion, sharing, steps, unknown
+from graphquilt.runs import sharing, steps, unknown
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
@@ -345,7 +345,7 @@ class Inventory:
 
     def all_kept(self) -> list[BlobRef]:
         """The `refs`, the completions, the tables' inputs, and what stays for unknown runs and uploads."""
-        completions = completion.found(self._blobs, self._ledger.runs(), self._absent)
+        completions = unknown.completions(self._blobs, self._ledger.runs(), self._absent)
         named = self.refs() + completions + self._inputs_of_tables()
         return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
 

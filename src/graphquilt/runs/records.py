@@ -19,7 +19,7 @@ from graphquilt.runs.dates import Date, date_of_id, moment, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.formats import OVERLAY, STEP_INPUT
-from graphquilt.upgrade import old_ids
+from graphquilt.upgrade import doubts
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
 
@@ -370,7 +370,7 @@ class RunRecord(Frozen):
         """The date that was stated, by `--date` or by its ID, as the version that made the run read it."""
         if self.terms.date:
             return parse_date(self.terms.date)
-        return date_of_id(self.night) or date_of_id(old_ids.as_read_then(self.night, self.code_version))
+        return date_of_id(self.night) or date_of_id(doubts.as_read_then(self.night, self.code_version))
 
     @property
     def axes(self) -> BlobRef:

@@ -18,13 +18,13 @@ from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.errors import BlobLostError, UnavailableError, tells_of_a_full_disk
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.runs import completion, sharing
+from graphquilt.runs import sharing
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
-from graphquilt.runs.unknown import held_work, preserve, stray_completions
+from graphquilt.runs.unknown import completion_of, held_work, preserve, stray_completions
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog.holds import BEGUN, FREED, HOLD_HOURS, space_key
@@ -365,7 +365,7 @@ def _drop_scratch(
         kept += named or ()
         spaces = remakeable
     if record.manifest:
-        spaces = spaces - {completion.of(record).ref.space, record.overlay_space, record.step_input_space}
+        spaces = spaces - {completion_of(record).ref.space, record.overlay_space, record.step_input_space}
     for space in sorted(spaces - remakeable) + sorted(remakeable):
         sweep(space, [ref for ref in kept if ref.space == space])
         crash_point("while-sweeping")

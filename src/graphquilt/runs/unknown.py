@@ -4,11 +4,16 @@ Such a run may share the blobs of any run that was there before it, and nothing 
 is first seen, the work of all the runs so far is *preserved*. Retention drops their records as usual, but
 their blobs stay, and are repaired and verified, until `adopt --delete-unknown`. Later runs are not affected.
 
-A run that the catalog takes for unfinished is preserved likewise, if the stores have its `completion`.
+A run that the catalog takes for unfinished is preserved likewise, if the stores have its completion.
+
+A run's *completion* is a blob which shows, with no catalog, that one of its starts may be published.
+
+The driver writes it just before that commit. So a catalog that has gone back to the middle of the run can
+tell the run's vectors from the remains of one that failed. See `unknown`.
 """
 
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import chain
 from typing import Final
 
@@ -17,19 +22,20 @@ from pydantic import Field
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
-from graphquilt.runs import completion, sharing
+from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, value_of
 from graphquilt.storage.catalog.holds import FREED
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
-from graphquilt.storage.formats import FOR_NEXT_RUN, HEADER, SCRATCH, fewest_copies
+from graphquilt.storage.formats import FOR_NEXT_RUN, HEADER, SCRATCH, fewest_copies, seal_sections
 
 _KEY: Final = "preserved"
 _OF_A_STEP: Final = re.compile(rf"{SPACE_PREFIX}[^-]+-")
 _OF_THE_LAST_STEP: Final = "manifest"
+_COMPLETION_STEP: Final = "completion"
 
 
 class Preserved(Frozen):
@@ -112,11 +118,11 @@ def _revived(
         return tuple(sorted(with_work - later)) if run.spec.is_incremental else (run.space,)
 
     given_up = (run for run in runs if run.space in with_work and run.state != "running")
-    suspects = {completion.of(run).ref.space: run for run in given_up} | stray_completions(work, runs)
+    suspects = {completion_of(run).ref.space: run for run in given_up} | stray_completions(work, runs)
     revived = {space: with_what_it_may_share(run) for space, run in suspects.items()} | dict(was.revived)
     for run in runs:
         if run.manifest:
-            revived.pop(completion.of(run).ref.space, None)
+            revived.pop(completion_of(run).ref.space, None)
     if revived.keys() - work and _may_hide_a_blob(blobs):
         return revived  # The silent stores may have every copy.
     return {space: kept for space, kept in revived.items() if space in work}
@@ -130,9 +136,9 @@ def stray_completions(spaces: Collection[str], runs: Sequence[RunRecord]) -> dic
     """The spaces of the completions that these runs' records do not bear out."""
     return {
         space: run
-        for space in filter(completion.is_space_of_one, spaces)
+        for space in filter(_is_a_completion, spaces)
         for run in runs
-        if run.owns(space) and not (run.manifest and space == completion.of(run).ref.space)
+        if run.owns(space) and not (run.manifest and space == completion_of(run).ref.space)
     }
 
 
@@ -205,3 +211,32 @@ def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> l
     kept = work | (uploads - notes.keys()) | {ref.space for ref in found if is_confirmation(ref)}
     names = {(ref.space, ref.digest) for ref in named}
     return [ref for ref in found if ref.space in kept and (ref.space, ref.digest) not in names]
+
+
+def completion_of(run: RunRecord) -> Sealed:
+    return seal_sections(run.space_of(_COMPLETION_STEP), [b"complete"])
+
+
+def store_completion(blobs: Blobs, run: RunRecord) -> bool:
+    """Returns whether it is new. If not, the run may have been published before the catalog went back."""
+    is_new = not completions(blobs, [run])
+    blobs.put(completion_of(run))
+    return is_new
+
+
+def withdraw_completion(ledger: Ledger, blobs: Blobs, run: RunRecord) -> None:
+    """Delete a new one, if the run was stopped just before its commit."""
+    now = ledger.stored(run.id)
+    if now and now.record.space == run.space and now.record.state != "running" and not now.record.manifest:
+        blobs.sweep(run.space_of(_COMPLETION_STEP))
+
+
+def _is_a_completion(space: str) -> bool:
+    return space.endswith(f"-{_COMPLETION_STEP}")
+
+
+def completions(blobs: Blobs, runs: Iterable[RunRecord], absent: Collection[str] = ()) -> list[BlobRef]:
+    """Those of complete runs that are there to be repaired. Earlier releases wrote none."""
+    refs = [completion_of(run).ref for run in runs if run.manifest]
+    examined = blobs.examine(refs, deep=False, quick=True, without=absent)
+    return [ref for ref, copies in zip(refs, examined, strict=True) if any(copies)]

@@ -46,7 +46,7 @@ class _Call(NamedTuple):
 
 
 class Batcher:
-    """Merging the requests that wait into one call of the reader, much of whose cost is fixed.
+    """Merges the requests that wait into one call of the reader, much of whose cost is fixed.
 
     A request that finds no call of its kind under way waits for nothing.
     """

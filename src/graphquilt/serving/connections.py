@@ -134,7 +134,7 @@ class _BoundedParser(h11.Connection):
 
 
 def is_our_users(connection: socket.socket) -> bool:
-    """Which user of this machine is at the other end of a connection. Linux tells that through sock_diag(7).
+    """Whether our own user is at the other end of a connection. Linux tells that through sock_diag(7).
 
     False if that cannot be told. A socket that has been closed has no inode, and passes for root's.
     """

@@ -1,6 +1,6 @@
 """All that this release knows of earlier releases' catalogs. docs/upgrading.md has the rules.
 
-A catalog of 0.4 or earlier is refused until `graphquilt upgrade`. One of 0.5 is `converted` as it is read,
+A catalog of 0.4 or earlier is refused until `graphquilt upgrade`. One of 0.5 is `Converted` as it is read,
 and the first write shuts that release out and mends the `records` for good. The command does the same. What
 an old release could still reach is moved: a folder's `old_catalog`, and the keys in the user's `own_etcd`.
 """

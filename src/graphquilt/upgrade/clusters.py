@@ -9,7 +9,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry, etcd
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, cluster_format
 from graphquilt.upgrade import UpgradeNeededError, records
-from graphquilt.upgrade.converted import Converted
+from graphquilt.upgrade.records import Converted
 
 _LEADER: Final = "leader"
 LEADER_SECONDS: Final = 20

@@ -1,12 +1,19 @@
-"""Holds the nights that may have rows which 0.3 rolled back. It kept no checksum to know them by."""
+"""Holds the nights that may have rows which 0.3 rolled back. It kept no checksum to know them by.
 
+It also knows the dates that the IDs of old runs stood for.
+"""
+
+import re
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from datetime import datetime
 from typing import TYPE_CHECKING, Final
 
 from graphquilt.storage.catalog import Catalog
 
 if TYPE_CHECKING:
     from graphquilt.pipeline.facts import Census
+
 
 DOUBT: Final = "doubt"
 """While this key is there, every night with new input is held. Promoting one deletes it."""
@@ -20,6 +27,7 @@ _SAME_SIZE: Final = (
     "it has just as many nodes and edges as a run that version 0.3 rolled back, so it may have the same "
     "rows: if it has not, promote it"
 )
+_LAST_CODE_OF_0_4: Final = 109
 
 
 def size_key(nodes: Mapping[str, int], edges: Mapping[str, int]) -> str:
@@ -45,3 +53,12 @@ def settled(
     ours, theirs, *rejected = (size_key(c.nodes, c.edges) if c else "" for c in (promoted, current, *kept))
     is_fixed = _SAME_SIZE in concerns and ours == theirs and ours not in rejected
     return [DOUBT] * (_IN_DOUBT in concerns) + [ours] * is_fixed
+
+
+def as_read_then(run_id: str, code_version: str) -> str:
+    """Version 0.4 read whatever followed the day as Python does, so the 00 of T02-00 was a zone."""
+    is_old = code_version.isdecimal() and int(code_version) <= _LAST_CODE_OF_0_4
+    if is_old and re.match(r"(\d{4}-\d\d-\d\d|\d{8})[Tt]", run_id):
+        with suppress(ValueError):
+            return datetime.fromisoformat(run_id).isoformat()
+    return run_id

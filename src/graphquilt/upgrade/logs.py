@@ -9,8 +9,8 @@ from graphquilt.storage.catalog.commit_log import Files, State
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.versions import MENDED
 from graphquilt.upgrade import records
-from graphquilt.upgrade.converted import Converted
 from graphquilt.upgrade.old_catalog import JUST_MOVED, OldCatalog
+from graphquilt.upgrade.records import Converted
 
 
 def peek(files: Files) -> State:

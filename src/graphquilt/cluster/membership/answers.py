@@ -5,12 +5,12 @@ from contextlib import closing
 from typing import Final
 
 from graphquilt.cluster.chain import HEAD, NO_KEY, Chain, Link
+from graphquilt.cluster.marks import Head
 from graphquilt.cluster.membership.member_disk import KeptDatabase
 from graphquilt.cluster.membership.witnesses import Marker
 from graphquilt.home import Home, Node, Port
 from graphquilt.storage.catalog.etcd import FORMING, as_text, is_forming
 from graphquilt.storage.catalog.etcd_members import Json, Members
-from graphquilt.storage.catalog.head import Head
 from graphquilt.storage.catalog.ownership import Epoch
 
 _ETCD_SECONDS: Final = 10

@@ -8,7 +8,7 @@ from typing import Final
 import httpx
 
 from graphquilt.cluster import reports
-from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.marks import HEAD_KEY, Head, Mark
 from graphquilt.cluster.membership.checkup import RESTORE
 from graphquilt.cluster.membership.etcd import Admin, Identity, Process, compare_copies, while_running
 from graphquilt.cluster.membership.member_disk import SLOTS, MemberDisk
@@ -17,7 +17,6 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Node
 from graphquilt.storage.catalog import value_of
-from graphquilt.storage.catalog.head import HEAD_KEY, Head
 
 CATCHING_UP: Final = "its copy to catch up"
 _COMPARISONS: Final = 3

@@ -16,12 +16,11 @@ from typing import Final, NamedTuple, Self
 
 from pydantic import TypeAdapter
 
-from graphquilt.cluster.marks import Mark
+from graphquilt.cluster.marks import Head, Mark
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
 from graphquilt.storage.catalog.etcd_members import Poster
-from graphquilt.storage.catalog.head import Head
 from graphquilt.storage.catalog.ownership import Epoch
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 from graphquilt.storage.grouping import grouped

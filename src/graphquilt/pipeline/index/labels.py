@@ -22,7 +22,7 @@ from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.origins import Origin, Origins, matching
 from graphquilt.pipeline.index.reserve import Reserve
 from graphquilt.pipeline.index.stray_times import Marks
-from graphquilt.published.axes import NO_AXES, Axes
+from graphquilt.published.format import NO_AXES, Axes
 from graphquilt.settings import Frozen
 
 MOST_TYPES = 1024

@@ -16,8 +16,7 @@ from graphquilt.pipeline.publish.inspection import Damage, ProbeCounts
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.unsold import Needs, fit_lifts
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
-from graphquilt.published.axes import Axes
-from graphquilt.published.format import Manifest, NodeType, Part, Shard
+from graphquilt.published.format import Axes, Manifest, NodeType, Part, Shard
 from graphquilt.published.parts import LISTS_OF_A_TYPE
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef

@@ -20,11 +20,10 @@ from graphquilt.errors import UsageError
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.published import scan
-from graphquilt.published.axes import Axes
 from graphquilt.published.changes import Earlier, Removals
 from graphquilt.published.export.options import Precision
 from graphquilt.published.export.places import Claim
-from graphquilt.published.format import BiasFormula, Manifest, NodeType, published_vectors
+from graphquilt.published.format import Axes, BiasFormula, Manifest, NodeType, published_vectors
 from graphquilt.published.overlay import segments_in_common
 from graphquilt.settings import DIMENSION, Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs

@@ -4,7 +4,7 @@ Nobody can recall a request, so a sweep first notes what it will ask for, in `de
 finds that a needed blob is in such a note gives it a *spare*, `DIGEST.NONCE`, which that request cannot name.
 A reader that misses a blob looks for a spare. The hash is of the blobs' space.
 
-The copying may have deleted the notes. So where it shows, every blob gets a spare: see `put_back`.
+The copying may have deleted the notes. So where it shows, every blob gets a spare: see `log_end`.
 """
 
 import hashlib

@@ -6,17 +6,23 @@ the file names the fence, which no replay reaches.
 
 `require_whole` is the one check for that. Whoever opens a home makes it first.
 It writes nothing, and nothing is written before it. So the cut stays in sight, and the copy can be finished.
+
+We also tell a bucket that was copied back by hand to its old names, where a late deletion may yet arrive.
+Such a copy has the bytes of the home as it once was, but not the times that the store gave its objects. So
+each command ends by recording the time of the note, with the URL, which a move changes. The
+records of other URLs are kept, since a copy may be verified where it lies, and then come back.
 """
 
 import re
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.bucket import LATE_SECONDS, Bucket
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Files, Listing, State, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
@@ -28,6 +34,7 @@ if TYPE_CHECKING:
 FILE: Final = f"{FOLDER}/last-commit"
 _NOTE: Final = re.compile(rb"([0-9]+) (\w*)( lasting)?\n")
 _TRIES: Final = 8
+_TIMES: Final = f"{FILE}-time"
 
 
 class End(NamedTuple):
@@ -138,3 +145,60 @@ def _lack(noted: End | None, state: State) -> str | None:
         return None
     reached = state.last_to_note if noted.is_lasting else state.revision
     return "its last commits" if noted.revision > reached else None
+
+
+class PutBackError(UsageError):
+    """A request from before the bucket was copied back may still delete what is in it."""
+
+
+class _Sighting(NamedTuple):
+    url: bytes
+    note: bytes
+    written: bytes
+
+    @classmethod
+    def recorded(cls, bucket: Bucket) -> dict[bytes, Self]:
+        """By URL."""
+        lines = bytes(bucket.get(_TIMES) or b"").splitlines()
+        return {each[0]: cls(*each) for each in zip(lines[::3], lines[1::3], lines[2::3], strict=False)}
+
+    @classmethod
+    def now(cls, bucket: Bucket) -> Self | None:
+        if listed := bucket.list(FOLDER, after="l").get(FILE.removeprefix(f"{FOLDER}/")):
+            note = bucket.get(FILE, options={"if_match": listed.etag})
+            if note:
+                return cls(bucket.url.encode(), bytes(note).strip(), b"%f" % listed.written)
+        return None
+
+
+def record_time(bucket: Bucket, *, is_guarded: bool = False) -> None:
+    """The time of a note is recorded once, and again only when no late deletion can do harm."""
+    recorded, now = _Sighting.recorded(bucket), _Sighting.now(bucket)
+    if now and (is_guarded or now.url not in recorded or recorded[now.url].note != now.note):
+        _write_times(bucket, recorded | {now.url: now})
+
+
+def expose(bucket: Bucket, end: End) -> None:
+    """Call this before noting the end of a cut log. If it was written here, it may have been copied back."""
+    recorded, url = _Sighting.recorded(bucket), bucket.url.encode()
+    if url in recorded:
+        _write_times(bucket, recorded | {url: _Sighting(url, end.encode().strip(), b"never")})
+
+
+def _write_times(bucket: Bucket, sightings: dict[bytes, _Sighting]) -> None:
+    bucket.put(_TIMES, b"\n".join(line for each in sightings.values() for line in each))
+
+
+def is_exposed(bucket: Bucket) -> bool:
+    then = _Sighting.recorded(bucket).get(bucket.url.encode())
+    if not (then and (now := _Sighting.now(bucket))):
+        return False
+    return then.note == now.note and then != now and time.time() - float(now.written) < LATE_SECONDS
+
+
+def require_unexposed(bucket: Bucket) -> None:
+    if is_exposed(bucket):
+        raise PutBackError(
+            f"{bucket.url} was copied back to its old names, and a deletion from before may still arrive. "
+            "Keep what you copied from until `graphquilt verify` has passed, with keys that may write"
+        )

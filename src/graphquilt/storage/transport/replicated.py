@@ -32,7 +32,7 @@ from graphquilt.storage.formats import (
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares
-from graphquilt.storage.transport import room, surplus, wire
+from graphquilt.storage.transport import surplus, wire
 from graphquilt.storage.transport.connections import Calls, RequestGroup, StoreConnections, Timing
 from graphquilt.storage.transport.fetch import fetch
 from graphquilt.storage.transport.links import HttpRequest
@@ -466,17 +466,17 @@ class ReplicatedBlobs(Blobs):
         return found
 
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
-        in_the_way = room.in_the_way(self._stores, self._ring, refs)
+        in_the_way = surplus.in_the_way(self._stores, self._ring, refs)
         for node, share in grouped((node, ref) for ref, node in in_the_way.items()).items():
             self.repair(share, deep=False, without=[node], patient=False)  # Another disk may have room.
         surplus.trim(self._stores, self._ring, refs, in_the_way, self._catalog_identity(), may_trim)
 
     def free_bytes(self) -> float:
-        rooms = room.ask(self._stores, self._ring.names).values()
+        rooms = surplus.ask(self._stores, self._ring.names).values()
         return min((each.free * len(rooms) for each in rooms), default=super().free_bytes())
 
     def is_cramped(self) -> bool:
-        return bool(room.shortages(self._stores, self._ring))
+        return bool(surplus.shortages(self._stores, self._ring))
 
     def reconnect(self) -> None:
         self._stores.reconnect()
@@ -566,13 +566,15 @@ class ReplicatedBlobs(Blobs):
     def _repair(self, surveyed: Sequence[Findings], leaving: Collection[str]) -> list[BlobRef]:
         damaged = [findings for findings in surveyed if findings.lacking(self._ring) > 0 or findings.corrupt]
         wants_extras = any(blob.lacking(self._ring) > 0 and blob.is_saved(self._ring) for blob in damaged)
-        allowances = room.allowances(self._stores, self._ring) if wants_extras else room.Allowances({})
+        allowances = surplus.allowances(self._stores, self._ring) if wants_extras else surplus.Allowances({})
         mend = functools.partial(self._repair_one, leaving=leaving, allowances=allowances)
         with ThreadPoolExecutor(_PARALLEL_REPAIRS) as pool:
             alive = list(pool.map(mend, damaged))
         return [findings.ref for findings, is_alive in zip(damaged, alive, strict=True) if not is_alive]
 
-    def _repair_one(self, findings: Findings, leaving: Collection[str], allowances: room.Allowances) -> bool:
+    def _repair_one(
+        self, findings: Findings, leaving: Collection[str], allowances: surplus.Allowances
+    ) -> bool:
         """Replace a blob's missing and corrupt copies. Returns False if no sound one can be read.
 
         A copy that has failed once may be readable again, so one is tried even if there is no other.
