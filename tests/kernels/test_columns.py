@@ -111,7 +111,10 @@ def colliding(pairs):
     return keys
 
 
-typed_texts = st.lists(st.tuples(st.integers(0, 2), st.text("aé\0", max_size=3)))
+texts = st.builds(
+    str.__add__, st.sampled_from(["", "1234567", "0123456789abcdef"]), st.text("aé\0", max_size=3)
+)
+typed_texts = st.lists(st.tuples(st.integers(0, 2), texts))
 
 
 @thorough
@@ -125,13 +128,15 @@ def test_keys_whose_hashes_collide_stay_apart(pairs, wanted):
 
 @thorough
 @given(typed_texts)
-def test_distinct_keys_are_listed_by_label_and_then_in_the_order_met(pairs):
-    labels = np.array([len(text) for _, text in pairs], np.int32)
-    unique, bounds, codes = colliding(pairs).distinct_by(labels, 5)
+def test_distinct_keys_are_listed_by_shard_and_then_in_the_order_met(pairs):
+    keys = colliding(pairs).without_hashes()
+    shard_of = dict(zip(pairs, keys.with_hashes().hash_ranges("abc", 5).tolist(), strict=True))
+    unique, bounds, codes = keys.by_shard("abc", 5)
     listed = list(zip(unique.types.tolist(), unique.ids(textual=True).to_pylist(), strict=True))
-    assert listed == sorted(dict.fromkeys(pairs), key=lambda pair: len(pair[1]))
-    assert np.diff(bounds).tolist() == [sum(len(text) == size for _, text in listed) for size in range(5)]
+    assert listed == sorted(shard_of, key=shard_of.get)
+    assert np.diff(bounds).tolist() == [list(shard_of.values()).count(shard) for shard in range(5)]
     assert [listed[code] for code in codes] == pairs
+    assert unique.words.tolist() == unique.without_hashes().with_hashes().words.tolist()
 
 
 @thorough

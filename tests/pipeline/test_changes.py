@@ -83,7 +83,7 @@ def test_a_hub_that_replaces_its_edges_is_noticed():
     signed = [
         summarize(
             arcs, np.append(0, np.arange(fans) + first), ["edge"], RunSettings(), Reserve(sampled=0, unseen=0)
-        ).signatures.view(np.uint8)
+        )[0].signatures.view(np.uint8)
         for first in range(0, 10 * fans, fans)
     ]
     assert signatures.agreeing_lanes(np.vstack(signed[1:]), np.vstack(signed[:-1])).max() <= 1

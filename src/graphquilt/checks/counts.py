@@ -8,14 +8,14 @@ There are only hashes and times here, and only of rows that the run has itself.
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import Final, NamedTuple, Self
+from typing import Final, Self
 
 import numpy as np
 
 from graphquilt.kernels.columns import F64, I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import distinct, few_distinct, take
-from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.kernels.grouping import distinct, few_distinct, table_size, take
+from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.method.recency import DAY, UNDATED
 
 PAIRS: Final = 0
@@ -39,8 +39,9 @@ _KEYS_OF_ALL_SPLITS: Final = 1 << 20
 _KEYS_OF_ALL_SHARDS: Final = 1 << 18
 """Of each kind. A split gives fewer if there are many, which then share each day."""
 _ROWS_AT_ONCE: Final = 1 << 19
-_THINNING: Final = 3
 FEWEST_NEWEST: Final = 8
+_HALVINGS: Final = 64
+_KEY, _SAMPLE, _NEXT = 4, 5, 6
 
 
 def hash_of(name: str) -> int:
@@ -79,13 +80,11 @@ class Counts(Columns):
         firsts, samples = distinct(combined(self.tables, self.relations, self.kinds, self.days))
         limits = np.full(len(firsts), EVERY_KEY)
         np.minimum.at(limits, samples, self.limits)
-        found = _choose(samples, self.keys, limits, most)
+        chosen, rows, times, others = _sample(
+            samples, self.keys, self.rows, self.times, self.others, limits, most
+        )
         return replace(
-            self.take(found.firsts),
-            limits=limits[samples[found.firsts]],
-            rows=found.sums(self.rows),
-            times=found.latest(self.times),
-            others=found.sums(self.others),
+            self.take(chosen), limits=limits[samples[chosen]], rows=rows, times=times, others=others
         )
 
     def of_a_shard(self, shards: int) -> Self:
@@ -111,63 +110,48 @@ def _share_out(keys: int, days: int, fewest: int) -> int:
     return min(max(keys // max(days, 1), fewest), _MOST_OF_A_DAY)
 
 
-class _Chosen(NamedTuple):
-    """The distinct keys that are sampled."""
+@kernel("i8[:, ::1](i4[::1], i8[::1], i8[::1], i8[::1], i8[::1], i8[::1], i8)")
+def _sample(samples: I32, keys: I64, rows: I64, times: I64, others: I64, limits: I64, most: int) -> I64:
+    """Halve each sample's limit until it has at most so many distinct keys.
 
-    firsts: I64
-    places: I64 | slice
-    codes: I32
-    """Where each first occurs, all the places that have any, and which of them each of those has."""
-
-    def sums(self, values: I64) -> I64:
-        return _totals(self.codes, values[self.places], np.zeros(len(self.firsts), np.int64), False)
-
-    def latest(self, times: I64) -> I64:
-        return _totals(self.codes, times[self.places], times[self.firsts], True)
-
-
-@kernel("i8[::1](i4[::1], i8[:], i8[::1], b1)")
-def _totals(codes: I32, values: I64, totals: I64, is_greatest: bool) -> I64:
-    for at, code in enumerate(codes.view(np.uint32)):
-        totals[code] = max(totals[code], values[at]) if is_greatest else totals[code] + values[at]
-    return totals
-
-
-@kernel("i8[::1](i4[:], i8[:], i8[::1])")
-def _within_limits(samples: I32, keys: I64, limits: I64) -> I64:
-    places = np.empty(len(keys) + 1, np.int64)
-    found = np.uint64(0)
-    for at in range(len(keys)):
-        places[found] = at
-        found += np.uint64(keys[at] <= limits[np.uint32(samples[at])])
-    return places[:found]
-
-
-@kernel("void(i4[::1], i8[::1], i8[::1], i8)")
-def _halve(samples: I32, keys: I64, limits: I64, most: int) -> None:
-    """Halve each sample's limit until it has at most so many of these distinct keys."""
-    is_over = True
-    while is_over:
-        counts = np.zeros_like(limits)
-        for at, sample in enumerate(samples.view(np.uint32)):
-            counts[sample] += (keys[at] != HEAD) & (keys[at] <= limits[sample])
-        is_over = bool((counts > most).any())
-        limits >>= counts > most
-
-
-def _choose(samples: I32, keys: I64, limits: I64, most: int) -> _Chosen:
-    """The samples' `limits` are lowered as far as need be. A part of the keys shows much of that cheaply."""
-    if len(keys) > _THINNING * most * len(limits):
-        _choose(samples[::_THINNING], keys[::_THINNING], limits, most)
-    places = _within_limits(samples, keys, limits)
-    firsts, codes = distinct(combined(samples[places], keys[places]))
-    samples, keys = samples[places[firsts]], keys[places[firsts]]
-    _halve(samples, keys, limits, most)
-    is_left = keys <= take(limits, samples)
-    is_chosen = is_left[codes]
-    return _Chosen(
-        places[firsts[is_left]], places[is_chosen], take(is_left.cumsum(dtype=np.int32), codes[is_chosen]) - 1
+    For each key that is left, returns where it first occurs, its rows, its latest time and its others.
+    """
+    slots = np.zeros(
+        table_size(min(len(keys), len(limits) * (min(most, len(keys)) + 2) * _HALVINGS)), np.int32
     )
+    # A sample's keys are a chain, from `latest` through the last column. Zero stands for none.
+    met = np.empty((len(keys) + 1, 8), np.int64)
+    latest, sizes = np.zeros_like(limits), np.zeros_like(limits)
+    found = 0
+    for at, key in enumerate(keys):
+        sample = np.uint32(samples[at])
+        if key > limits[sample]:
+            continue
+        slot = mix(key, samples[at]) & len(slots) - 1
+        while slots[slot] and (met[slots[slot], _KEY] != key or met[slots[slot], _SAMPLE] != sample):
+            slot = slot + 1 & len(slots) - 1
+        entry = slots[slot] + 0
+        if not entry:
+            found += 1
+            slots[slot] = entry = found
+            met[entry] = at, 0, times[at], 0, key, np.int64(sample), latest[sample], 0
+            latest[sample] = entry
+            sizes[sample] += key != HEAD
+        met[entry, 1] += rows[at]
+        met[entry, 2] = max(met[entry, 2], times[at])
+        met[entry, 3] += others[at]
+        while sizes[sample] > most:
+            limits[sample] >>= 1
+            entry, latest[sample] = latest[sample], 0
+            while entry:
+                following = met[entry, _NEXT]
+                if met[entry, _KEY] <= limits[sample]:
+                    met[entry, _NEXT], latest[sample] = latest[sample], entry
+                else:
+                    sizes[sample] -= 1
+                entry = following
+    met = met[1 : found + 1]
+    return met[met[:, _KEY] <= limits[met[:, _SAMPLE]], :_KEY].T.copy()
 
 
 class Edges(Columns):
@@ -203,66 +187,60 @@ def count(blocks: Iterable[Edges], table: int, splits: int = 1, of_its_table: in
     found = Counts.empty()
     days = np.empty(0, np.int64)
     for edges in blocks:
-        of_edges = combined(edges.relations + edges.days)
-        firsts, places = few_distinct(of_edges)
-        days = np.union1d(days, of_edges[firsts])
+        of_days = combined(edges.relations + edges.days)
+        firsts, groups = few_distinct(of_days + edges.source_types + 3 * edges.target_types)
+        days = np.union1d(days, of_days[firsts])
         most = _share_out(keys, len(days), fewest)
-        found = Counts.concatenated([found, *_samples(edges, firsts, places, most)]).merged(most)
+        found = Counts.concatenated([found, *_samples(edges, firsts, groups, most)]).merged(most)
     return replace(found, tables=np.full_like(found.tables, table))
 
 
-def _samples(edges: Edges, firsts: I32, places: I32, most: int) -> Iterator[Counts]:
-    """The edges are grouped by relation and day."""
-    pairs, moments = combined(edges.sources, edges.targets), combined(edges.times)
-    days = _Groups(edges, firsts, places, most)
-    yield from days.sample(PAIRS, pairs)
-    yield from days.sample(ROWS, hashes(0, moments ^ pairs))
-    for kind, ends, others, types in (
-        (EVENTS[0], edges.sources, edges.targets, edges.source_types),
-        (EVENTS[1], edges.targets, edges.sources, edges.target_types),
+@kernel("i8[:, ::1](i8[::1], i8[::1], i8[::1])")
+def _keys_of(sources: I64, targets: I64, times: I64) -> I64:
+    """Those of the sources, of the targets, of the pairs, of the rows, and of the two events."""
+    keys = np.empty((6, len(times)), np.int64)
+    of_sources, of_targets, pairs, rows, source_events, target_events = keys
+    for at in range(len(times)):
+        of_sources[at], of_targets[at] = mix(0, sources[at]), mix(0, targets[at])
+    for at in range(len(times)):
+        pairs[at], rows[at] = mix(0, of_sources[at] ^ targets[at]), mix(0, times[at])
+    for at in range(len(times)):
+        source_events[at] = mix(EVENTS[0], rows[at] ^ sources[at])
+        target_events[at] = mix(EVENTS[1], rows[at] ^ targets[at])
+    for at in range(len(times)):
+        rows[at] = mix(0, rows[at] ^ pairs[at])
+    return keys
+
+
+def _samples(edges: Edges, firsts: I32, groups: I32, most: int) -> Iterator[Counts]:
+    """The edges of a group have one relation, day and pair of types. It gives a sample of each kind."""
+    none, zeros = np.zeros_like(edges.rows), np.zeros(len(firsts), np.int64)
+    _, rows, times, _ = _sample(groups, none + HEAD, edges.rows, edges.times, none, zeros + EVERY_KEY, most)
+    kinds: list[I64 | int] = [edges.source_types[firsts], edges.target_types[firsts], PAIRS, ROWS, *EVENTS]
+    others = none, none, none, none, edges.targets * edges.rows, edges.sources * edges.rows
+    for kind, keys, summed in zip(
+        kinds, _keys_of(edges.sources, edges.targets, edges.times), others, strict=True
     ):
-        yield from days.sample(kind, hashes(kind, moments ^ ends), others * edges.rows)
-        by_type = _Groups(edges, *few_distinct(types + places), most)
-        yield from by_type.sample(types[by_type.firsts], combined(ends))
-
-
-class _Groups:
-    """Each group of the edges gives one sample of a kind."""
-
-    def __init__(self, edges: Edges, firsts: I32, places: I32, most: int) -> None:
-        self._edges, self.firsts, self._places, self._most = edges, firsts, places, most
-        every = _Chosen(firsts.astype(np.int64), slice(None), places)
-        self._rows, self._times = every.sums(edges.rows), every.latest(edges.times)
-
-    def sample(self, kinds: I64 | int, keys: I64, others: I64 | None = None) -> Iterator[Counts]:
-        edges, nothing = self._edges, np.zeros_like(self._rows)
-        limits = nothing + EVERY_KEY
-        found = _choose(self._places, keys, limits, self._most)
+        limits = zeros + EVERY_KEY
+        chosen, *totals = _sample(groups, keys, edges.rows, edges.times, summed, limits, most)
         heads = Counts(
-            tables=nothing.astype(np.int32),
-            relations=edges.relations[self.firsts],
-            kinds=nothing + kinds,
-            days=edges.days[self.firsts],
+            tables=zeros.astype(np.int32),
+            relations=edges.relations[firsts],
+            kinds=zeros + kind,
+            days=edges.days[firsts],
             limits=limits,
-            keys=nothing + HEAD,
-            rows=self._rows,
-            times=self._times,
-            others=nothing,
-            sources=nothing,
-            targets=nothing,
+            keys=zeros + HEAD,
+            rows=rows,
+            times=times,
+            others=zeros,
+            sources=zeros,
+            targets=zeros,
         )
         sampled = replace(
-            heads.take(self._places[found.firsts]),
-            keys=keys[found.firsts],
-            rows=found.sums(edges.rows),
-            times=found.latest(edges.times),
+            heads.take(groups[chosen]), keys=keys[chosen], rows=totals[0], times=totals[1], others=totals[2]
         )
-        if others is not None:
-            sampled = replace(sampled, others=found.sums(others))
-        elif isinstance(kinds, int):
-            sampled = replace(
-                sampled, sources=edges.sources[found.firsts], targets=edges.targets[found.firsts]
-            )
+        if isinstance(kind, int) and kind not in EVENTS:
+            sampled = replace(sampled, sources=edges.sources[chosen], targets=edges.targets[chosen])
         for each in (heads, sampled):
             yield replace(each, times=np.where(each.days == NO_DAY, UNDATED, each.times))
 

@@ -214,11 +214,11 @@ def finished(values: pa.ChunkedArray) -> pa.Array:
     names.validate(full=True)
     indices = array.indices.cast(pa.int32())
     codes = indices.to_numpy()
-    # Labels tend to come in runs, so it is quicker to look only at the last of each.
-    last_of_runs = np.append(codes[:-1][codes[:-1] != codes[1:]], codes[-1:])
-    if np.any((last_of_runs < 0) | (last_of_runs >= len(names))):  # Arrow would read out of bounds.
+    if len(codes) and not 0 <= codes.min() <= codes.max() < len(names):  # Arrow would read out of bounds.
         raise ValueError("its dictionary is damaged")
-    used = np.flatnonzero(np.bincount(last_of_runs))
+    # Most names turn up soon.
+    used = np.flatnonzero(np.bincount(codes[:: len(codes) // 1024 + 1]))
+    used = used if len(used) == len(names) else np.flatnonzero(np.bincount(codes))
     if len(used) < len(names):
         names = names.take(used)
         indices = pc.index_in(indices, pa.array(used))

@@ -20,11 +20,10 @@ Values = TypeVar("Values", bound=NDArray[Any])
 _SIZES = ("u1", "u4", "u8")
 _AHEAD = 64
 """Memory is prefetched this many rows before it is needed."""
+_SHORT_RANGE = 8
 _CACHED_BYTES = 1 << 19
 _CACHED_SLOTS = 1 << 14
 """An array or a hash table of this size stays in the cache, and needs no prefetching."""
-_KIND_SHIFT = 32
-_CODE_MASK = 0xFFFFFFFF
 
 
 @kernel("i8[::1](i4[::1], i8)")
@@ -141,7 +140,7 @@ def paired(major: I64, minor: I32 | I64 | int) -> I64:
 
 
 @inline
-def _table_size(rows: int) -> int:
+def table_size(rows: int) -> int:
     """A power of two. A small table is kept emptier, which costs little and saves probing."""
     size = 16
     while size < rows + rows // 4 or size < min(2 * rows, _CACHED_SLOTS):
@@ -149,52 +148,41 @@ def _table_size(rows: int) -> int:
     return size
 
 
-@kernel("UniTuple(i4[::1], 2)(i8[::1], i4[::1], i8[::1])")
-def distinct_keys(words: I64, kinds: I32, groups: I64) -> tuple[I32, I32]:
-    """Return (firsts, codes): the first row of each distinct key, and each row's index into `firsts`.
-
-    A key has a 64-bit word. It also has a kind, unless `kinds` is empty. Equal keys must lie in one of the
-    ranges of rows that `groups` bounds. If those are small, the hash table stays in the cache.
-    """
-    # A slot holds the word, and then the kind above 1 + the code. An empty slot is zero.
-    slots = np.empty((_table_size(np.diff(groups).max()), 2), np.int64)
+@kernel("UniTuple(i4[::1], 2)(i8[::1], i8[::1])")
+def _distinct_in_groups(words: I64, groups: I64) -> tuple[I32, I32]:
+    """`distinct`, within each of the ranges of rows that `groups` bounds."""
+    # A slot holds the word, and then 1 + its code. An empty slot is zero.
+    slots = np.empty((table_size(np.diff(groups).max()), 2), np.int64)
     firsts = np.empty(len(words), np.int32)
     codes = np.empty(len(words), np.int32)
     found = 0
     for g in range(len(groups) - 1):
-        mask = _table_size(groups[g + 1] - groups[g]) - 1
+        mask = table_size(groups[g + 1] - groups[g]) - 1
         slots[: mask + 1] = 0
         for row in range(groups[g], groups[g + 1]):
             if mask >= _CACHED_SLOTS:
-                ahead = min(row + _AHEAD, len(words) - 1)
-                prefetch(slots, mix(kinds[ahead] if len(kinds) else 0, words[ahead]) & mask, 0)
+                prefetch(slots, mix(0, words[min(row + _AHEAD, len(words) - 1)]) & mask, 0)
             word = words[row]
-            kind = kinds[row] if len(kinds) else 0
-            slot = mix(kind, word) & mask
-            while slots[slot, 1]:
-                code = (slots[slot, 1] & _CODE_MASK) - 1
-                if slots[slot, 0] == word and slots[slot, 1] >> _KIND_SHIFT == kind:
-                    break
-                slot = (slot + 1) & mask
-            else:
-                code = found
+            slot = np.uint64(mix(0, word) & mask)
+            while slots[slot, 1] and slots[slot, 0] != word:
+                slot = np.uint64(np.int64(slot) + 1 & mask)
+            if not slots[slot, 1]:
+                firsts[found] = row
                 found += 1
-                firsts[code] = row
-                slots[slot, 0] = word
-                slots[slot, 1] = (kind << _KIND_SHIFT) | (code + 1)
-            codes[row] = code
+                slots[slot, 0], slots[slot, 1] = word, found
+            codes[row] = slots[slot, 1] - 1
     return firsts[:found], codes
 
 
 def distinct(words: I64) -> tuple[I32, I32]:
-    """The same as `distinct_keys`, for keys that are plain integers."""
-    return distinct_keys(words, np.empty(0, np.int32), np.array([0, len(words)]))
+    """Return (firsts, codes): the first row of each distinct word, and each row's index into `firsts`."""
+    return _distinct_in_groups(words, np.array([0, len(words)]))
 
 
 def few_distinct(words: I64) -> tuple[I32, I32]:
     """The same, for many rows that have few values. Each block's hash table then stays in the cache."""
     blocks = np.append(np.arange(0, max(len(words), 1), _CACHED_SLOTS // 8), len(words))
-    firsts, codes = distinct_keys(words, np.empty(0, np.int32), blocks)
+    firsts, codes = _distinct_in_groups(words, blocks)
     of_all, codes_of_blocks = distinct(take(words, firsts))
     return take(firsts, of_all), take(codes_of_blocks, codes)
 
@@ -209,13 +197,28 @@ def renumber(first: I64, others: I64) -> tuple[I64, I32]:
     return everyone.take(firsts), rows[len(first) :]
 
 
+@kernel("i4[::1](i4[::1])", "i4[::1](i8[::1])")
+def runs_of(counts: I32 | I64) -> I32:
+    """arange(len(counts)).repeat(counts), with no branch to mispredict."""
+    runs = np.zeros(counts.sum() + 1, np.int32)
+    end = run = 0
+    for count in counts:
+        end += count
+        runs[np.uint64(end)] += 1
+    for at in range(len(runs)):
+        runs[at] = run = run + runs[at]
+    return runs[:-1]
+
+
 @kernel("i4[::1](i8[::1], i8[::1])")
 def ranges(starts: I64, counts: I64) -> I32:
     """The concatenation of range(start, start + count) for every start and count."""
-    rows = np.empty(counts.sum(), np.int32)
+    rows = np.empty(counts.sum() + _SHORT_RANGE, np.int32)
     at = 0
     for i in range(len(starts)):
-        for offset in range(counts[i]):
-            rows[at + offset] = starts[i] + offset
+        for offset in range(_SHORT_RANGE):  # The next range overwrites those that were too many.
+            rows[np.uint64(at + offset)] = starts[i] + offset
+        for offset in range(_SHORT_RANGE, counts[i]):
+            rows[np.uint64(at + offset)] = starts[i] + offset
         at += counts[i]
-    return rows
+    return rows[:at]

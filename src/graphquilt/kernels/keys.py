@@ -7,30 +7,31 @@ from typing import Self
 import numpy as np
 import pyarrow as pa
 
-from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Ragged
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, distinct_keys, inverse, scatter, spread, take
+from graphquilt.kernels.grouping import bounds_of, scatter, spread, table_size, take
 from graphquilt.kernels.randomness import below, derive, mix
-from graphquilt.kernels.simd import load_word, prefetch_item, store_word
+from graphquilt.kernels.simd import load_word, prefetch, prefetch_item, store_word
 
 _TOGETHER = 128
 """A hash must wait for each byte before the next, so this many strings are hashed in SIMD lanes."""
 _AHEAD = 24
+_STAGE = 12
+_ODD = 0x2545F4914F6CDD1D
 _seed_of = cache(derive)
 
 
-@kernel("i8[::1](u1[::1], i8[::1])")
-def _hash_texts(text: U8, bounds: I64) -> I64:
-    """Of each text[bounds[i]:bounds[i + 1]]. Published runs hold these hashes, so they must never change."""
-    lengths = np.diff(bounds)
-    words = lengths.copy()
+@kernel("i8[::1](u1[::1], i8[::1], i4[::1])")
+def _hash_texts(text: U8, starts: I64, lengths: I32) -> I64:
+    """Published runs hold these hashes, so they must never change."""
+    words = lengths.astype(np.int64)
     eights = np.zeros(_TOGETHER, np.uint64)
     for first in range(0, len(words), _TOGETHER):
         some = words[first : first + _TOGETHER]
         sizes = lengths[first : first + _TOGETHER]
         for at in range(sizes.max()):
             for row in range(0 if at % 8 else len(some)):
-                start = bounds[first + row] + at
+                start = starts[first + row] + at
                 if start + 8 <= len(text):
                     eights[row] = load_word(text, start)
                 else:
@@ -84,20 +85,72 @@ def _gather_texts(text: U8, starts: I64, lengths: I32) -> U8:
     return gathered[:done]
 
 
-@kernel("b1[::1](u1[::1], i4[::1], i8[::1], i4[::1])")
-def _differ(text: U8, lengths: I32, other_starts: I64, other_lengths: I32) -> Mask:
-    """Whether each string differs from another in the same text, which does not come after it."""
-    differs = lengths != other_lengths
+@inline
+def _quick_hash(text: U8, start: int, length: int) -> int:
+    """It takes eight bytes at a step, and the last step may overlap the one before."""
+    word = 0
+    while 0 < length < 8:
+        length -= 1
+        word = word << 8 | text[np.uint64(start + length)]
+    while length > 0:
+        word = (word ^ word >> 29 ^ int(np.int64(load_word(text, start + max(length - 8, 0))))) * _ODD
+        length -= 8
+    return word
+
+
+@inline
+def _are_equal(text: U8, one: int, other: int, length: int) -> bool:
+    while 0 < length < 8 and text[np.uint64(one + length - 1)] == text[np.uint64(other + length - 1)]:
+        length -= 1
+    if length < 8:
+        return not length
+    while length > 8 and load_word(text, one + length - 8) == load_word(text, other + length - 8):
+        length -= 8
+    return bool(length <= 8 and load_word(text, one) == load_word(text, other))
+
+
+@kernel("UniTuple(i4[::1], 2)(i4[::1], i8[::1], i4[::1], u1[::1])")
+def _distinct(types: I32, words: I64, lengths: I32, text: U8) -> tuple[I32, I32]:
+    hashed = np.zeros(len(words) + 3 * _STAGE, np.int64)
     start = 0
-    for row, other in enumerate(other_starts):
-        _prefetch_text(text, other_starts, other_lengths, row)
-        length = 0 if differs[row] else lengths[row]
-        for at in range(0, length - 7, 8):
-            differs[row] |= load_word(text, start + at) != load_word(text, other + at)
-        for at in range(length & ~7, length):
-            differs[row] |= text[np.uint64(start + at)] != text[np.uint64(other + at)]
+    for row in range(len(words)):
+        hashed[row] = mix(types[row], words[row] or _quick_hash(text, start, lengths[row]))
         start += lengths[row]
-    return differs  # type: ignore[no-any-return]
+
+    # A slot has the upper half of a hash, above a row of `known`. That has the key's length and type, and
+    # its integer or the start of its string. Each of the three is prefetched a stage before the next.
+    slots = np.zeros(table_size(len(words)), np.int64)
+    known = np.empty((len(words) + 1, 2), np.int64)
+    firsts, codes = np.empty_like(types), np.empty_like(types)
+    known[0] = found = start = 0
+    mask = len(slots) - 1
+    for row in range(len(words)):
+        prefetch_item(slots, hashed[row + 3 * _STAGE] & mask)
+        prefetch(known, np.uint32(slots[np.uint64(hashed[row + 2 * _STAGE] & mask)]), 0)
+        if len(text):
+            soon = known[np.uint32(slots[np.uint64(hashed[row + _STAGE] & mask)]), 1]
+            prefetch_item(text, soon)
+            prefetch_item(text, soon + lengths[row])
+        length = lengths[row]
+        kind, slot = length << 32 | np.uint32(types[row]), hashed[row] & mask
+        while True:
+            there = slots[np.uint64(slot)]
+            code = np.uint32(there)
+            if not there:
+                firsts[found] = row
+                found += 1
+                code = np.uint32(found)
+                slots[np.uint64(slot)] = hashed[row] >> 32 << 32 | code
+                known[code, 0], known[code, 1] = kind, start if length else words[row]
+                break
+            if (there ^ hashed[row]) >> 32 == 0 and known[code, 0] == kind:
+                other = known[code, 1]
+                if _are_equal(text, start, other, length) if length else other == words[row]:
+                    break
+            slot = slot + 1 & mask
+        codes[row] = code - 1
+        start += length
+    return firsts[:found], codes
 
 
 _KEYS = "Tuple((i4[::1], i8[::1], i4[::1], u1[::1]))"
@@ -149,17 +202,22 @@ class Keys(Columns):
     text: Ragged[U8]
 
     @classmethod
-    def of(cls, types: I32, ids: pa.Array) -> Self:
+    def of(cls, types: I32, ids: pa.Array) -> "Keys":
         """Make keys from Arrow ids, which must be int64 or large_string and have no nulls."""
+        return cls.unhashed(types, ids).with_hashes()
+
+    @classmethod
+    def unhashed(cls, types: I32, ids: pa.Array) -> Self:
+        """The same, `without_hashes`."""
         if pa.types.is_integer(ids.type) or not len(ids):
             words = np.array(ids.to_numpy(zero_copy_only=False), np.int64)
             return cls(types, words, np.zeros(len(ids), np.int32), np.empty(0, np.uint8))
         bounds, text = _bytes_of(ids)
-        return cls(types, _hash_texts(text, bounds), np.diff(bounds).astype(np.int32), text)
+        return cls(types, np.zeros(len(ids), np.int64), np.diff(bounds).astype(np.int32), text)
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> Self:
-        parts = parts or [cls.of(np.empty(0, np.int32), pa.array([], pa.int64()))]
+        parts = parts or [cls.unhashed(np.empty(0, np.int32), pa.array([], pa.int64()))]
         return cls(
             types=np.concatenate([part.types for part in parts]),
             words=np.concatenate([part.words for part in parts]),
@@ -177,8 +235,8 @@ class Keys(Columns):
 
     def with_hashes(self) -> "Keys":
         """The reverse of `without_hashes`. The hash of no bytes is zero, so integer ids stay as they are."""
-        words = self.words + _hash_texts(self.text, bounds_of(self.lengths)) if len(self.text) else self.words
-        return Keys(self.types, words, self.lengths, self.text)
+        hashed = _hash_texts(self.text, bounds_of(self.lengths), self.lengths) if len(self.text) else 0
+        return Keys(self.types, self.words + hashed, self.lengths, self.text)
 
     def ids(self, *, textual: bool) -> pa.Array:
         if not textual:
@@ -198,41 +256,32 @@ class Keys(Columns):
         )
 
     def distinct(self) -> tuple[I32, I32]:
-        """The first row of each distinct key, and each row's index among those."""
-        return self._distinct(np.zeros(len(self), np.int32), 1)
+        """The first row of each distinct key, and each row's index among those.
 
-    def distinct_by(self, labels: I32, groups: int) -> tuple["Keys", I64, I32]:
-        """Return (keys, bounds, codes): the distinct keys in order of label, and each row's index among them.
-
-        Equal keys must have the same label. keys[bounds[g]:bounds[g + 1]] have the label g, and are in the
-        order in which they first occur.
+        Either all or none may be `without_hashes`.
         """
-        firsts, codes = self._distinct(labels, groups)
+        columns = self.types, self.words, self.lengths, self.text
+        return _distinct(*(np.require(column, None, ["C", "W"]) for column in columns))  # type: ignore[arg-type]
+
+    def by_shard(self, type_names: Sequence[str], shards: int) -> tuple["Keys", I64, I32]:
+        """Return (keys, bounds, codes): the distinct keys in order of shard, and each row's index among them.
+
+        These may be `without_hashes`, which saves hashing the repeats. Those have them.
+        """
+        firsts, codes = self.distinct()
+        starts, lengths = take(bounds_of(self.lengths), firsts), take(self.lengths, firsts)
+        types, words = take(self.types, firsts), take(self.words, firsts)
+        if len(self.text):
+            words = np.where(lengths, _hash_texts(self.text, starts, lengths), words)
+        labels = Keys(types, words, lengths, self.text).hash_ranges(type_names, shards)
+        places, bounds = spread(labels, shards)
+        starts, lengths = scatter(starts, places), scatter(lengths, places)
+        text = _gather_texts(self.text, starts, lengths) if len(self.text) else self.text
         return (
-            self.take(firsts),
-            np.searchsorted(take(labels, firsts), np.arange(groups + 1, dtype=np.int32)),
-            codes,
+            Keys(scatter(types, places), scatter(words, places), lengths, text),
+            bounds,
+            take(places, codes),
         )
-
-    def _distinct(self, labels: I32, groups: int) -> tuple[I32, I32]:
-        """Keys are first told apart by their words. If two strings then share one, they get a kind each."""
-        positions, bounds = spread(labels, groups)
-
-        def by_words(kinds: I32) -> tuple[I32, I32]:
-            firsts, codes = distinct_keys(scatter(self.words, positions), scatter(kinds, positions), bounds)
-            return take(inverse(positions), firsts), take(codes, positions)
-
-        firsts, codes = by_words(self.types)
-        if not len(self.text):
-            return firsts, codes
-        starts = take(take(bounds_of(self.lengths), firsts), codes)
-        lengths = take(take(self.lengths, firsts), codes)
-        if not len(colliding := np.flatnonzero(_differ(self.text, self.lengths, starts, lengths))):
-            return firsts, codes
-        texts = self.take(colliding).ids(textual=True).dictionary_encode()
-        kinds = self.types.copy()
-        kinds[colliding] += (texts.indices.to_numpy() + 1) * (self.types.max() + 1)
-        return by_words(kinds)
 
     def find(self, wanted: "Keys") -> I32:
         """The row of each wanted key, or -1 if it is absent. These keys must be distinct."""

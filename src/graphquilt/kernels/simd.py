@@ -229,14 +229,15 @@ def add_multiple(builder, matrix, row, source, source_row, factor):
 
 @_operation(types.void)
 def keep_if_low(builder, matrix, row, value):
-    """A row of eight int32 holds the lowest distinct values that it is given, in ascending order."""
+    """A row of eight int32 holds the lowest distinct values that it is given, in order. None is negative."""
     target = _eight_at(builder, matrix, row)
     old = builder.load(target, align=1)
     values = _eight_times(builder, builder.trunc(value, _INT))
-    moved = _call(builder, "smax.v8i32", old.type, _shuffle(builder, old, values, [8, *range(7)]), values)
-    new = _call(builder, "smin.v8i32", old.type, old, moved)
     is_there = _call(builder, "vector.reduce.or.v8i1", ir.IntType(1), builder.icmp_signed("==", old, values))
-    builder.store(builder.select(_eight_times(builder, is_there), old, new), target, align=1)
+    # Choosing between the rows would give a masked store, for which the next load must wait.
+    values = builder.or_(values, _eight_times(builder, builder.select(is_there, _INT(2**31 - 1), _INT(0))))
+    moved = _call(builder, "smax.v8i32", old.type, _shuffle(builder, old, values, [8, *range(7)]), values)
+    builder.store(_call(builder, "smin.v8i32", old.type, old, moved), target, align=1)
 
 
 @_operation(types.int64)

@@ -1,13 +1,14 @@
 """Exact degrees by relation. They are sparse, since a node has only a few of the graph's relations."""
 
 from collections.abc import Sequence
+from functools import cached_property
 from typing import Annotated, Self
 
 import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, ranges, scatter, spread, take
+from graphquilt.kernels.grouping import bounds_of, ranges, runs_of, scatter, spread, take
 
 _BLOCK_BITS = 13
 _BLOCK = 1 << _BLOCK_BITS
@@ -30,6 +31,11 @@ class Degrees(Columns):
         labels += relations
         places, bounds = spread(labels, ((node_count >> _BLOCK_BITS) + 1) * kinds)
         return cls(*_add_up(scatter(nodes, places), scatter(edge_counts, places), bounds, kinds, node_count))
+
+    @cached_property
+    def nodes(self) -> I32:
+        """That of each entry."""
+        return runs_of(self.relation_counts)
 
     def of(self, relation: int | None = None) -> I64:
         """Each node's degree in the relation with this code, or in all relations together."""

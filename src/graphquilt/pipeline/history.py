@@ -4,22 +4,27 @@ Only steps that `train` waits for may read the previous run. If a part of it is 
 that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
 """
 
-from typing import NamedTuple, Self
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any, NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from graphquilt.dataflow import Facts, Task
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask
+from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import signatures, tuning
 from graphquilt.method.arcs import MOST_ARCS
 from graphquilt.method.degrees import Degrees
+from graphquilt.method.signatures import Signatures
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.survivors import SEVERAL_EDGES, Survey
 from graphquilt.published.directory import read_degrees, read_shard
 from graphquilt.published.format import (
+    NodeType,
     Outline,
     Shard,
     gather_codes,
@@ -31,6 +36,8 @@ from graphquilt.published.format import (
 from graphquilt.settings import Frozen
 
 NEW = -1
+SEVERAL_EDGES = 5
+"""A node with fewer may come, go or move far on any sound night."""
 _UPROOTED = -1
 """The baseline of such a node. No node's edges agree with it."""
 
@@ -92,30 +99,15 @@ class Changes(Frozen):
         return self.are_few or self.have_only_added(sum(kind.nodes for kind in last.types))
 
 
-class _Before(NamedTuple):
+class _Before(Columns):
     tables: I32
     rows: I32
     partitions: I32
     degrees: I64
     relation_counts: I64
-    signatures: U8
+    signatures: Signatures
     checksums: I64
     baselines: I64
-    was_idle: Mask
-
-    @classmethod
-    def of_new_nodes(cls, count: int) -> "_Before":
-        return cls(
-            tables=np.full(count, NEW, np.int32),
-            rows=np.full(count, NEW, np.int32),
-            partitions=np.full(count, NEW, np.int32),
-            degrees=np.zeros(count, np.int64),
-            relation_counts=np.zeros(count, np.int64),
-            signatures=np.zeros((count, signatures.LANES), np.uint8),
-            checksums=np.zeros(count, np.int64),
-            baselines=np.zeros(count, np.int64),
-            was_idle=np.zeros(count, np.bool_),
-        )
 
 
 def last_run(task: Task) -> Outline:
@@ -151,18 +143,86 @@ class Night(Facts):
         )
 
 
+class LastDirectory(NamedTuple):
+    """Those of the previous run's shards that cover the task's, end to end. Lost nodes count as new."""
+
+    keys: Keys
+    degrees: Degrees
+    nodes: _Before
+    """These three have a row for each node, and the last one more, which stands for a new node."""
+    imprints: list[memoryview]
+    types: Sequence[NodeType] = ()
+    relations: Sequence[str] = ()
+    """What the codes stand for."""
+    is_first: bool = True
+    """Several of tonight's shards may read the same. Only the first of them counts what it had."""
+
+    @classmethod
+    def read(cls, task: Task) -> Self:
+        spec = task.spec
+        usable = [each for each in last_shards(task) if spec.can_use(each[1].keys)] if spec.previous else []
+        found = [_read_shard(task, *each) for each in usable]
+        new, blank = np.full(1, NEW, np.int32), np.zeros(1, np.int64)
+        nobody = _Before(new, new, new, blank, blank, np.zeros((1, signatures.LANES), np.uint8), blank, blank)
+        last = cls(
+            keys=Keys.joined([each.keys for each in found]),
+            degrees=Degrees.concatenated([Degrees.empty(), *(each.degrees for each in found)]),
+            nodes=_Before.concatenated([*(each.nodes for each in found), nobody]),
+            imprints=[sample for each in found for sample in each.imprints],
+        )
+        if not spec.previous:
+            return last
+        if spec.lost:  # The nodes whose vectors are lost count as new too, though they have survived.
+            tables = read_vector_tables(task.blobs, spec.previous)
+            is_lost = np.isin(
+                last.nodes.tables, [at for at, ref in enumerate(tables) if not spec.can_use(ref)]
+            )
+            last = last._replace(nodes=last.nodes.take(np.where(is_lost, -1, np.arange(len(is_lost)))))
+        outline = last_run(task)
+        is_first = task.index * outline.shard_count % layout(spec).shards == 0
+        return last._replace(
+            imprints=last.imprints * is_first,
+            types=outline.types,
+            relations=read_relations(task.blobs, spec.previous),
+            is_first=is_first,
+        )
+
+    def keys_among(self, types: dict[str, bool]) -> Keys:
+        """With the codes of tonight's types. One that tonight lacks gets a code beyond those."""
+        code_of = {kind: code for code, kind in enumerate(types.items())}
+        codes = [
+            code_of.get((kind.name, kind.textual), len(types) + at) for at, kind in enumerate(self.types)
+        ]
+        return replace(self.keys, types=take(np.array(codes, np.int32), self.keys.types))
+
+
+def _read_shard(task: Task, number: int, shard: Shard) -> LastDirectory:
+    entries = read_shard(task.blobs, shard, number)
+    zeros = np.zeros(len(entries.rows), np.int64)
+    degrees, sections = replace(Degrees.empty(), relation_counts=zeros), list[memoryview]()
+    if task.spec.can_use(shard.degrees, shard.signatures):
+        _, degrees = read_degrees(task.blobs, [(shard.degrees, at) for at in range(shard.degrees.count)])
+        sections += task.blobs.read_sections(
+            [(shard.signatures, at) for at in range(min(shard.signatures.count, 4))]
+        )
+
+    def column(at: int, absent: NDArray[Any]) -> Any:
+        return np.frombuffer(sections[at], absent.dtype) if any(sections[at : at + 1]) else absent
+
+    signed = column(0, zeros.astype(np.int32)).view(np.uint8).reshape(-1, signatures.LANES)
+    places = entries.tables, entries.rows, entries.partitions
+    nodes = _Before(
+        *places, degrees.of(), degrees.relation_counts, signed, column(1, zeros), column(3, zeros)
+    )
+    return LastDirectory(entries.keys, degrees, nodes, sections[2:3])
+
+
 def compare_with_last_run(
-    task: Task,
-    keys: Keys,
-    types: dict[str, bool],
-    by_relation: Degrees,
-    signed: Signed,
-    survey: Survey,
-    lost_rows: Mask,
+    last: LastDirectory, rows: I32, degrees: I64, relation_counts: I64, signed: Signed, lost_rows: Mask
 ) -> tuple[History, Changes]:
-    """For the nodes of one shard, which have these degrees and signatures tonight."""
-    degrees = by_relation.of()
-    before = _find(task, keys, types, survey)
+    """For the nodes of one shard, which had these `rows` or -1, and have these degrees and signatures."""
+    before = last.nodes.take(rows)
+    was_idle = signatures.are_untrained(before.signatures)
     new = before.rows == NEW
     rewired = new | (degrees != before.degrees)
     rewired |= signatures.have_other_edges(before.checksums, signed.checksums)
@@ -172,14 +232,14 @@ def compare_with_last_run(
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
     is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
     uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
-    uprooted |= by_relation.relation_counts < before.relation_counts
+    uprooted |= relation_counts < before.relation_counts
     # The refreshes of 0.5 left a baseline for each node that they rewired, which counts as changed tonight.
     changed |= is_overdue
     rewired |= before.baselines != 0
     uprooted |= before.baselines == _UPROOTED
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
-        nodes=len(keys),
+        nodes=len(rows),
         new=new.sum(),
         with_edges=with_edges.sum(),
         had_edges=(before.degrees > 0).sum(),
@@ -197,57 +257,10 @@ def compare_with_last_run(
         uprooted=uprooted & (degrees > 0),
         shrunken=2 * degrees < before.degrees,
         settled=before.degrees >= SEVERAL_EDGES,
-        was_idle=before.was_idle,
-        awakened=before.was_idle & (before.degrees == 0) & (degrees > 0),
+        was_idle=was_idle,
+        awakened=was_idle & (before.degrees == 0) & (degrees > 0),
     )
     return history, counts
-
-
-def _find(task: Task, keys: Keys, types: dict[str, bool], survey: Survey) -> _Before:
-    """Look the keys up in the last run."""
-    found = _Before.of_new_nodes(len(keys))
-    if task.spec.previous is None:
-        return found
-    manifest = last_run(task)
-    relations = read_relations(task.blobs, task.spec.previous)
-    survey.compare_with(manifest.types, relations)
-    shards = layout(task.spec).shards
-    old_code_of = {(kind.name, kind.textual): code for code, kind in enumerate(manifest.types)}
-    old_codes = np.array([old_code_of.get(kind, len(old_code_of)) for kind in types.items()], np.int32)
-    wanted = Keys(old_codes[keys.types], keys.words, keys.lengths, keys.text)
-    for number, shard in last_shards(task):
-        if not task.spec.can_use(shard.keys):
-            continue  # Its nodes count as new.
-        entries = read_shard(task.blobs, shard, number)
-        rows = entries.keys.find(wanted)
-        known = np.flatnonzero(rows >= 0)
-        rows = rows[known]
-        found.tables[known] = entries.tables[rows]
-        found.rows[known] = entries.rows[rows]
-        found.partitions[known] = entries.partitions[rows]
-        if task.spec.can_use(shard.degrees, shard.signatures):
-            buckets = [(shard.degrees, bucket) for bucket in range(shard.degrees.count)]
-            _, degrees = read_degrees(task.blobs, buckets)
-            sections = [(shard.signatures, section) for section in range(min(shard.signatures.count, 4))]
-            signed, *summed = task.blobs.read_sections(sections)
-            found.degrees[known] = degrees.of()[rows]
-            found.relation_counts[known] = degrees.relation_counts[rows]
-            found.signatures[known] = np.frombuffer(signed, np.uint8).reshape(-1, signatures.LANES)[rows]
-            found.was_idle[known] = signatures.are_untrained(found.signatures[known])
-            if summed:
-                found.checksums[known] = np.frombuffer(summed[0], np.int64)[rows]
-            if summed[2:] and summed[2].nbytes:
-                found.baselines[known] = np.frombuffer(summed[2], np.int64)[rows]
-            is_first = number * shards // manifest.shard_count == task.index
-            survey.add(entries.keys.types, degrees, known=known, rows=rows, is_first=is_first)
-            if is_first:
-                survey.last_imprints += summed[1:2]
-    if task.spec.lost:  # So do the nodes whose vectors are lost, though they have survived.
-        tables = read_vector_tables(task.blobs, task.spec.previous)
-        is_lost = np.isin(found.tables, [at for at, ref in enumerate(tables) if not task.spec.can_use(ref)])
-        for values, blank in zip(found, _Before.of_new_nodes(1), strict=True):
-            np.asarray(values)[is_lost] = blank
-    return found
 
 
 def last_codes(task: Task, tables: I32, rows: I32) -> U8:

@@ -109,7 +109,7 @@ class Sample(Imprints):
     ) -> Self:
         """`surveyed` has the codes of the relations to sample."""
         entries = np.flatnonzero((imprints != _NONE) & np.isin(degrees.relations, surveyed))
-        nodes = np.arange(len(keys), dtype=np.int32).repeat(degrees.relation_counts)[entries]
+        nodes = degrees.nodes[entries]
         seeds = np.array([derive(name) for name in types], np.int64)
         values = hashes(0, imprints[entries] ^ seeds[keys.types[nodes]])
         wanted = max(_SAMPLED // shards, _FEWEST_IN_A_SHARD)

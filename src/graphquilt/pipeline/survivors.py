@@ -1,108 +1,67 @@
 """Counting how many of last night's nodes still have edges, in each relation.
 
-If a join takes its ids from the wrong column, this falls, and every other count stays as it was.
+If a join takes its ids from the wrong column, this falls, and every other count stays as it was. The counts
+are those of one shard, and mean something once those of all shards are added up.
 """
 
 from collections.abc import Mapping, Sequence
-from typing import Final
 
 import numpy as np
 
 from graphquilt.checks.findings import EDGES_PER_HUB
 from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import take
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.facts import Hub, Survivors
-from graphquilt.published.format import NodeType
-
-SEVERAL_EDGES: Final = 5
-"""A node with fewer may come, go or move far on any sound night."""
+from graphquilt.pipeline.history import SEVERAL_EDGES, LastDirectory
+from graphquilt.pipeline.index.labels import codes_in
 
 
-class Survey:
-    """The counts for one of tonight's shards. They mean something once those of all shards are added up."""
-
-    def __init__(self, degrees: Degrees, relations: Sequence[str], surveyed: Sequence[str]) -> None:
-        """The codes in `degrees` are places in `relations`. At most 63 of those can be `surveyed`."""
-        self._surveyed = list(surveyed)
-        self._last_types: list[str] = []
-        self._last_relations: list[str] = []
-        self._sums: dict[tuple[str, str], I64] = {}
-        self.last_imprints: list[memoryview] = []
-        """The samples of those of last night's shards that this one is the first to read."""
-        self._relations_of = np.zeros(len(degrees.relation_counts), np.int64)
-        """For each node, a bit for each surveyed relation in which it has edges tonight."""
-        np.add.at(self._relations_of, _nodes_of_entries(degrees), self._bits(relations)[degrees.relations])
-        self._relations = list(relations)
-        self._degrees = degrees
-        fewest_edges = np.bincount(degrees.relations, degrees.edge_counts) / 2
-        self._large = np.flatnonzero(EDGES_PER_HUB * degrees.edge_counts > fewest_edges[degrees.relations])
-        """The entries of the nodes that may be hubs, as far as this shard can tell."""
-        self._large_before = np.zeros(len(self._large), np.int64)
-
-    def compare_with(self, types: Sequence[NodeType], relations: Sequence[str]) -> None:
-        """Say what the codes in last night's shards stand for."""
-        self._last_types = [kind.name for kind in types]
-        self._last_relations = list(relations)
-
-    def add(self, types: I32, degrees: Degrees, *, known: I64, rows: I32, is_first: bool) -> None:
-        """Count one of last night's shards, which has our `known` nodes in these `rows`.
-
-        Several of tonight's shards may read it. Only the first of them counts what it had.
-        """
-        tonight = np.zeros(len(types), np.int64)
-        tonight[rows] = self._relations_of[known]
-        nodes = _nodes_of_entries(degrees)
-        survives = tonight[nodes] & self._bits(self._last_relations)[degrees.relations] != 0
-        weights = np.minimum(degrees.edge_counts, SEVERAL_EDGES)
-        pairs = degrees.relations.astype(np.int64) * len(self._last_types) + types[nodes]
-        counts = np.bincount(pairs)
-        sums = np.stack(
-            [
-                counts * is_first,
-                np.bincount(pairs, weights) * is_first,
-                np.bincount(pairs, weights * survives),
-            ]
-        ).astype(np.int64)
-        for pair in np.flatnonzero(counts):
-            relation, kind = divmod(pair, len(self._last_types))
-            if self._last_relations[relation] in self._surveyed:
-                key = (self._last_relations[relation], self._last_types[kind])
-                self._sums[key] = self._sums.get(key, 0) + sums[:, pair]
-        self._find_large(degrees, known, rows)
-
-    def _find_large(self, last: Degrees, known: I64, rows: I32) -> None:
-        nodes = _nodes_of_entries(self._degrees)[self._large]
-        places = np.flatnonzero(np.isin(nodes, known))
-        each_once, of_places = np.unique(rows[np.searchsorted(known, nodes[places])], return_inverse=True)
-        before = last.take(each_once)
-        entries = zip(_nodes_of_entries(before), before.relations, before.edge_counts, strict=True)
-        counts = {(node, self._last_relations[code]): count for node, code, count in entries}
-        for place, node in zip(places, of_places, strict=True):
-            relation = self._relations[self._degrees.relations[self._large[place]]]
-            self._large_before[place] = counts.get((node, relation), 0)
-
-    def hubs(self, edges: Mapping[str, int], shard: int) -> dict[str, dict[str, Hub]]:
-        """For the relations that have so many `edges`. No other shard gives a hub the same key."""
-        found: dict[str, dict[str, Hub]] = {name: {} for name in edges}
-        for entry, before in zip(self._large, self._large_before.tolist(), strict=True):
-            name = self._relations[self._degrees.relations[entry]]
-            count = int(self._degrees.edge_counts[entry])
-            if name in edges and EDGES_PER_HUB * count > edges[name]:
-                found[name][f"{shard}.{entry}"] = Hub(count, before)
-        return found
-
-    def counts(self) -> dict[str, dict[str, Survivors]]:
-        """By relation and by type."""
-        found: dict[str, dict[str, Survivors]] = {}
-        for (relation, kind), (nodes, before, weight) in sorted(self._sums.items()):
-            survivors = Survivors(nodes_before=nodes, weight_before=before, weight=weight)
-            found.setdefault(relation, {})[kind] = survivors
-        return found
-
-    def _bits(self, relations: Sequence[str]) -> I64:
-        bit_of = {name: 1 << place for place, name in enumerate(self._surveyed)}
-        return np.array([bit_of.get(name, 0) for name in relations], np.int64)
+def count_survivors(
+    last: LastDirectory, rows: I32, degrees: Degrees, relations: Sequence[str], surveyed: Sequence[str]
+) -> dict[str, dict[str, Survivors]]:
+    """By relation and by type. Tonight's nodes had these `rows`, or -1. At most 63 relations are surveyed."""
+    ours, theirs = (
+        np.array([surveyed.index(name) if name in surveyed else len(surveyed) for name in names], np.int32)
+        for names in (relations, last.relations)
+    )
+    sums = np.zeros((len(surveyed) + 1, len(last.types), 3), np.int64)
+    before = last.degrees
+    tonight = take(rows, degrees.nodes), take(ours, degrees.relations)
+    _add_up(*tonight, before.nodes, take(theirs, before.relations), before.edge_counts, last.keys.types, sums)
+    found: dict[str, dict[str, Survivors]] = {}
+    for place, kind in sorted(np.argwhere(sums[:-1, :, 0]).tolist(), key=lambda each: surveyed[each[0]]):
+        nodes, weight_before, weight = (sums[place, kind] * [last.is_first, last.is_first, 1]).tolist()
+        survivors = Survivors(nodes_before=nodes, weight_before=weight_before, weight=weight)
+        found.setdefault(surveyed[place], {})[last.types[kind].name] = survivors
+    return found
 
 
-def _nodes_of_entries(degrees: Degrees) -> I64:
-    return np.arange(len(degrees.relation_counts)).repeat(degrees.relation_counts)
+@kernel("void(i4[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8[:, :, ::1])")
+def _add_up(rows: I32, ours: I32, nodes: I32, theirs: I32, edge_counts: I64, types: I32, sums: I64) -> None:
+    """The first two are of tonight's entries, and the next three of last night's."""
+    relations_of = np.zeros(len(types) + 1, np.int64)
+    for entry, row in enumerate(rows):
+        relations_of[row] |= 1 << ours[entry]
+    for entry, node in enumerate(nodes):
+        weight = min(edge_counts[entry], SEVERAL_EDGES)
+        sums[theirs[entry], types[node], 0] += 1
+        sums[theirs[entry], types[node], 1] += weight
+        sums[theirs[entry], types[node], 2] += weight * (relations_of[node] >> theirs[entry] & 1)
+
+
+def find_hubs(
+    last: LastDirectory, rows: I32, degrees: Degrees, edges: Mapping[str, int], shard: int
+) -> dict[str, dict[str, Hub]]:
+    """`edges` says how many each relation has, in order of code. No other shard gives a hub the same key."""
+    names, sizes = list(edges), np.array(list(edges.values()), np.int64)
+    large = np.flatnonzero(EDGES_PER_HUB * degrees.edge_counts > take(sizes, degrees.relations))
+    codes = degrees.relations[large]
+    last_codes = codes_in(last.relations, [names])[1]
+    entries = last.degrees.entries(rows[degrees.nodes[large]], last_codes[codes])
+    before = np.append(last.degrees.edge_counts, 0)[entries]
+    found: dict[str, dict[str, Hub]] = {name: {} for name in edges}
+    for entry, code, count in zip(large.tolist(), codes.tolist(), before.tolist(), strict=True):
+        found[names[code]][f"{shard}.{entry}"] = Hub(int(degrees.edge_counts[entry]), count)
+    return found

@@ -14,12 +14,15 @@ from graphquilt.checks.overlap import Night, compare, log_of, new_rows
 from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
 from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
+from graphquilt.kernels.grouping import few_distinct, take
 from graphquilt.method.expiry import Expiry
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.foresight import NewRows
+from graphquilt.pipeline.index.kept import Stock
 from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.parse import SplitCounts
 from graphquilt.pipeline.index.reserve import tickets_of, unseen_last_night
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
@@ -43,18 +46,20 @@ class Findings(Frozen):
 
 
 class Merged(Outputs):
-    by_split: Cached[Counts]
+    by_split: Cached[SplitCounts]
     by_table: Counts
+    """The origin of any one of a table's splits stands for it."""
 
 
 @step("index", per="shard")
-def merge_days(task: Task, labels: Labels, new: Shuffle[Counts]) -> Merged:
+def merge_days(task: Task, new: Shuffle[SplitCounts], stock: Stock | None) -> Merged:
     """Merge the counts of the shard's days. If each split mixes many days, no one task could hold all."""
     by_split = new.rows
-    if task.spec.cache:
-        kept = read_columns(task.blobs, Counts, [cache.left_for(task, "merge_days.by_split")])
-        by_split = Counts.concatenated([kept.where(labels.are_live(kept.tables)), by_split])
-    by_table = replace(by_split, tables=labels.tables_of(by_split.tables))
+    if stock:
+        kept = read_columns(task.blobs, SplitCounts, [cache.left_for(task, "merge_days.by_split")])
+        by_split = SplitCounts.concatenated([kept.where(np.isin(kept.tables, stock.origins)), by_split])
+    firsts, tables = few_distinct(by_split.table_names)
+    by_table = replace(Counts.concatenated([by_split]), tables=take(by_split.tables[firsts], tables))
     return Merged(by_split, by_table.of_a_shard(layout(task.spec).shards))
 
 
@@ -67,7 +72,9 @@ class Compared(Outputs):
 @step("index", per="run")
 def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
     """Find what has become of the last run's dated rows, and keep tonight's counts for the next."""
-    tonight = Night(_scope(task, labels), merged.of_a_night())
+    tonight = Night(
+        _scope(task, labels), replace(merged, tables=labels.tables_of(merged.tables)).of_a_night()
+    )
     last = _last_night(task)
     feeds = feeds_of(tonight.scope, (last or tonight).scope)
     logs, overlaps, fronts, moves, new_ends = {}, {}, {}, {}, [NewRows.empty()]

@@ -1,10 +1,10 @@
-"""A shard's keys: those in the cache that still have a row of the input, and those that new splits send.
+"""A shard's keys: last night's that still have a row of the input, and those that new splits send.
 
 Nothing is ever subtracted. A kept key stays if some kept arc or some `Mentions` has an origin that is live.
 """
 
 from dataclasses import replace
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,14 +14,12 @@ from graphquilt.dataflow import Shuffle, Task, cache
 from graphquilt.dataflow.transport import read_columns
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import bounds_of, take
-from graphquilt.kernels.keys import Keys, hash_ranges
+from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
+from graphquilt.pipeline.history import LastDirectory
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.summaries import Merged, Summaries, merge
-
-_KEYS_AT_ONCE: Final = 4096
-"""The hash table for so many keys stays in the processor's cache."""
 
 
 class KeptSummaries(Summaries):
@@ -37,9 +35,11 @@ class Mentions(Columns):
 
 
 class Directory(NamedTuple):
-    """A node is a row of `keys`, which are in no fixed order."""
+    """A node is a row of `keys`, which are in order of a hash. So any run of them is a fair sample."""
 
     keys: Keys
+    last_rows: I32
+    """In the `LastDirectory`, or -1."""
     merged: Merged
     mentions: Mentions
     of_sent: I32
@@ -49,58 +49,65 @@ class Directory(NamedTuple):
 
 
 def patch_directory(
-    task: Task, sent: Shuffle[SplitKeys], kept: KeptSummaries | None, labels: Labels, codes: LabelCodes
+    task: Task,
+    last: LastDirectory,
+    sent: Shuffle[SplitKeys],
+    kept: KeptSummaries | None,
+    rows_of_kept: I32,
+    labels: Labels,
+    codes: LabelCodes,
 ) -> Directory:
+    """The cache's ranks have the `rows_of_kept` in the last directory."""
     new = sent.rows
     types = _recode(new.types, sent.bounds, codes.types, codes.type_counts)
-    keys = Keys(types, new.words, new.lengths, new.text).with_hashes()
+    old, came = last.keys_among(labels.types), Keys(types, new.words, new.lengths, new.text)
+    firsts, rows = Keys.joined([old.without_hashes(), came]).distinct()
+    keys, of_sent = (
+        Keys.joined([old, came.take(firsts[len(old) :] - len(old)).with_hashes()]),
+        rows[len(old) :],
+    )
+
     entry_bounds = bounds_of(new.relation_counts)[sent.bounds]
     relations = _recode(new.relations, entry_bounds, codes.relations, codes.relation_counts)
     summaries: list[Summaries] = [replace(new, relations=relations)]
-    mentioned = np.flatnonzero(new.relation_counts == 0)
-    origins = codes.origins[np.searchsorted(sent.bounds, mentioned, side="right") - 1]
-
-    row_of_rank = summed_up = np.empty(0, np.int64)
+    unconnected = np.flatnonzero(new.relation_counts == 0)
+    origins = codes.origins[np.searchsorted(sent.bounds, unconnected, side="right") - 1]
+    summed_up, mentioned = of_sent, of_sent[unconnected]
     if kept:
-        last_keys = read_columns(task.blobs, Keys, [cache.left_for(task, "number.keys")])
         mentions = read_columns(task.blobs, Mentions, [cache.left_for(task, "number.mentions")])
         mentions = mentions.where(labels.are_live(mentions.origins))
-        is_live = np.zeros(len(last_keys), np.bool_)
-        is_live[kept.ranks] = is_live[mentions.nodes] = True
-        row_of_rank = np.where(is_live, len(keys) + is_live.cumsum() - 1, -1)
-        live = last_keys.where(is_live)
-        keys = Keys.joined([keys, replace(live, types=take(labels.kept_types, live.types))])
         summaries.append(replace(kept, relations=take(labels.kept_relations, kept.relations)))
-        summed_up = row_of_rank[kept.ranks]
-        mentioned = np.append(mentioned, row_of_rank[mentions.nodes])
+        summed_up = np.append(of_sent, take(rows_of_kept, kept.ranks))
+        mentioned = np.append(mentioned, take(rows_of_kept, mentions.nodes))
         origins = np.append(origins, mentions.origins)
 
-    groups = len(keys) // _KEYS_AT_ONCE + 1
-    keys, _, nodes = keys.distinct_by(hash_ranges(_rank_hashes(keys), groups), groups)
-    of_sent = nodes[: len(new)]
+    is_live = np.zeros(len(keys), np.bool_)
+    is_live[summed_up] = is_live[mentioned] = True
+    order = _random_order(keys, np.flatnonzero(is_live).astype(np.int32))
+    nodes = np.full(len(keys), -1, np.int32)
+    nodes[order] = np.arange(len(order))
     return Directory(
-        keys=keys,
-        merged=merge(summaries, np.append(of_sent, nodes[summed_up]), len(keys)),
-        mentions=Mentions(nodes[mentioned], origins),
-        of_sent=of_sent,
-        of_kept=np.append(nodes, np.int32(-1))[row_of_rank],
+        keys=keys.take(order),
+        last_rows=np.where(order < len(old), order, np.int32(-1)),
+        merged=merge(summaries, take(nodes, summed_up), len(order)),
+        mentions=Mentions(take(nodes, mentioned), origins),
+        of_sent=take(nodes, of_sent),
+        of_kept=take(nodes, rows_of_kept),
     )
 
 
-def random_order(keys: Keys) -> I64:
-    """By a hash, so any run of ranks is a fair sample, whatever the order of the input."""
-    hashed = _rank_hashes(keys)
-    order = np.argsort(hashed)
-    ties = np.flatnonzero(np.diff(hashed[order]) == 0)
-    places = np.union1d(ties, ties + 1)
-    rows = order[places]
-    tied = pa.table({"hash": hashed[rows], "type": keys.types[rows], "id": keys.take(rows).ids(textual=True)})
-    order[places] = rows[pc.sort_indices(tied, [(name, "ascending") for name in tied.column_names])]
+def _random_order(keys: Keys, rows: I32) -> I32:
+    """These rows in order of a hash, whatever the order of the input."""
+    hashed = hashes(derive("rank"), keys.words + keys.types)
+    order = rows[np.argsort(take(hashed, rows))]
+    if len(ties := np.flatnonzero(np.diff(take(hashed, order)) == 0)):
+        places = np.union1d(ties, ties + 1)
+        rows = order[places]
+        tied = pa.table(
+            {"hash": hashed[rows], "type": keys.types[rows], "id": keys.take(rows).ids(textual=True)}
+        )
+        order[places] = rows[pc.sort_indices(tied, [(name, "ascending") for name in tied.column_names])]
     return order
-
-
-def _rank_hashes(keys: Keys) -> I64:
-    return hashes(derive("rank"), keys.words + keys.types)
 
 
 def _recode(positions: I32, bounds: I64, codes: I32, code_counts: I64) -> I32:

@@ -13,10 +13,9 @@ import numpy as np
 
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import F64, I32, I64
-from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.compiling import inline
 from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.pipeline.facts import DistinctEdges, share_of_relation
-from graphquilt.pipeline.index.summaries import ArcsByTail
 from graphquilt.settings import Frozen
 
 _SEED = derive("fingerprint")
@@ -64,20 +63,14 @@ class Fingerprints(Frozen):
         """The ends are hashes of keys, and the relations are positions among the names."""
         fingerprints = hashes(_SEED, 3 * sources + targets)
         rows = np.flatnonzero(fingerprints <= shares.limits(names)[relations])
-        return cls._by_relation(fingerprints[rows], relations[rows], names)
+        return cls.sampled(np.column_stack([fingerprints[rows], relations[rows]]), names)
 
     @classmethod
-    def of_arcs(cls, shares: Shares, arcs: ArcsByTail, key_hashes: I64, names: Sequence[str]) -> Self:
-        """Of those that leave their edges' sources."""
-        of_tails, limits = key_hashes[arcs.first_tail :], shares.limits(names)
-        found = _sample_arcs(arcs.bounds, arcs.heads, arcs.kinds, arcs.repeats, of_tails, key_hashes, limits)
-        return cls._by_relation(*found, names)
-
-    @classmethod
-    def _by_relation(cls, fingerprints: I64, relations: I32, names: Sequence[str]) -> Self:
+    def sampled(cls, found: I64, names: Sequence[str]) -> Self:
+        """A row has a fingerprint, and the position of its relation."""
         sampled = defaultdict[str, set[int]](set)
-        for code, fingerprint in zip(relations.tolist(), fingerprints.tolist(), strict=True):
-            sampled[names[code]].add(fingerprint)
+        for each, code in found.tolist():
+            sampled[names[code]].add(each)
         return cls(by_relation={name: sorted(some) for name, some in sampled.items()})
 
     @classmethod
@@ -89,19 +82,9 @@ class Fingerprints(Frozen):
         return cls(by_relation={name: sorted(some) for name, some in by_relation.items()})
 
 
-@kernel("Tuple((i8[::1], i4[::1]))(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i8[::1], i8[::1])")
-def _sample_arcs(
-    bounds: I64, heads: I32, kinds: I32, repeats: I32, of_tails: I64, of_heads: I64, limits: I64
-) -> tuple[I64, I32]:
-    fingerprints, relations = np.empty(len(heads), np.int64), np.empty_like(heads)
-    found = 0
-    for tail in range(len(bounds) - 1):
-        for arc in range(np.uint64(bounds[tail]), np.uint64(bounds[tail + 1])):
-            fingerprint = mix(_SEED, 3 * of_tails[tail] + of_heads[np.uint32(heads[arc])])
-            if fingerprint <= limits[np.uint32(kinds[arc] >> 1)] and repeats[arc] and not kinds[arc] & 1:
-                fingerprints[found], relations[found] = fingerprint, kinds[arc] >> 1
-                found += 1
-    return fingerprints[:found], relations[:found]
+@inline
+def fingerprint(source: int, target: int) -> int:
+    return mix(_SEED, 3 * source + target)
 
 
 def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I64) -> int:

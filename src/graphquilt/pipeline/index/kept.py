@@ -58,6 +58,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
     names = list(stock.rows)
     # The new splits can only lower each relation's share, so this samples enough.
     shares = Shares.of(task.spec, {name: rows for name, rows in stock.rows.items() if rows})
+    highest = shares.limits(names)
     is_live = np.bincount(stock.origins, minlength=1).clip(max=1).astype(np.int32)
     summed_up, fingerprints = [], []
     for first, arcs in kept_arcs(task).in_blocks(_ARCS_AT_ONCE):
@@ -65,9 +66,9 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
         by_tail = ArcsByTail(
             arcs.bounds, arcs.heads, arcs.kinds, arcs.logarithms, arcs.times, arcs.repeats, first
         )
-        found = summarize(by_tail, hashes, names, task.spec.settings, stock.reserve)
+        found, sampled = summarize(by_tail, hashes, names, task.spec.settings, stock.reserve, highest)
         summed_up.append(Summaries.concatenated([found]))  # The copy has no spare room.
-        fingerprints.append(Fingerprints.of_arcs(shares, by_tail, hashes, names))
+        fingerprints.append(sampled.copy())
 
     found = Summaries.concatenated(summed_up)
     shards, ranks = locate(handles.numbers(tails.handles), layout(task.spec).shards)
@@ -75,5 +76,5 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
     order, bounds = group(shards[with_arcs], layout(task.spec).shards)
     return Surveyed(
         summaries=Shuffle(KeptSummaries(**vars(found), ranks=ranks).take(with_arcs[order]), bounds),
-        fingerprints=Fingerprints.merged(fingerprints),
+        fingerprints=Fingerprints.sampled(np.concatenate(fingerprints), names),
     )

@@ -85,7 +85,6 @@ class Labels(Frozen):
     reach: Reach
     table_of_origin: list[int]
     """It is -1 for a split that tonight has dropped."""
-    last_types: list[str]
     last_relations: list[str]
     """What the codes in the cache stand for."""
 
@@ -106,10 +105,6 @@ class Labels(Frozen):
         for relation, type in self.leads_to:
             sales[types.index(type)] += (relations.index(relation),)
         return sales
-
-    @property
-    def kept_types(self) -> I32:
-        return codes_in(self.types, [self.last_types])[1]
 
     @property
     def kept_relations(self) -> I32:
@@ -136,7 +131,6 @@ class LabelCodes(Columns):
 
 class KeptLabels(Frozen):
     splits: Sequence[SplitFacts] = ()
-    types: Sequence[str] = ()
     relations: Sequence[str] = ()
 
     @classmethod
@@ -237,7 +231,6 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         period=period,
         reach=_reach(task.spec, splits, starts, period),
         table_of_origin=[table_of.get(origin, -1) for origin in origins],
-        last_types=list(last.types),
         last_relations=list(last.relations),
     )
     return Listed(
@@ -251,7 +244,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         last_axes=Axes.read(task.blobs, task.spec.axes_from or task.spec.previous, task.spec.lost)
         if task.spec.previous
         else NO_AXES,
-        kept=KeptLabels(splits=splits, types=list(labels.types), relations=labels.relations_with_edges),
+        kept=KeptLabels(splits=splits, relations=labels.relations_with_edges),
         origins=Origins(
             by_split=[split.origin for split in splits],
             types=list(labels.types),

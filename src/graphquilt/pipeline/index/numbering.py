@@ -10,8 +10,8 @@ from pydantic import Field
 
 from graphquilt.checks.overlap import beyond_hubs
 from graphquilt.dataflow import Cached, Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, Mask
-from graphquilt.kernels.grouping import inverse, take
+from graphquilt.kernels.columns import I32
+from graphquilt.kernels.grouping import group, inverse, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles, landmarks, signatures
 from graphquilt.method.degrees import Degrees
@@ -20,9 +20,9 @@ from graphquilt.method.stamps import Losses
 from graphquilt.pipeline.common import Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import Hub, Survivors
 from graphquilt.pipeline.held import Mark, Marked, are_giants
-from graphquilt.pipeline.history import Changes, History, compare_with_last_run
+from graphquilt.pipeline.history import Changes, History, LastDirectory, compare_with_last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
-from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory, random_order
+from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.roll import Rolls
@@ -32,7 +32,7 @@ from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
 from graphquilt.pipeline.index.volunteers import Catalogues, Volunteers
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts, can_drift
-from graphquilt.pipeline.survivors import Survey
+from graphquilt.pipeline.survivors import count_survivors, find_hubs
 from graphquilt.settings import Frozen
 
 _SURVEYED_RELATIONS = 32
@@ -87,50 +87,54 @@ def number(
 ) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
     shards = layout(task.spec).shards
-    found = patch_directory(task, sent, kept.rows if kept else None, labels, codes)
+    last = LastDirectory.read(task)
+    rows_of_kept = rolls.last_rows if rolls else np.empty(0, np.int32)
+    found = patch_directory(task, last, sent, kept.rows if kept else None, rows_of_kept, labels, codes)
     keys, merged = found.keys, found.merged
     surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
     sampled_imprints = Sample.of_shard(
         merged.imprints, merged.degrees, keys, list(labels.types), surveyed, shards
     )
     # Training must learn nothing of a reserved edge, even from a handle's grade or the choice of landmarks.
-    degrees = merged.degrees.of() - merged.reserved_degrees
+    all_degrees = merged.degrees.of()
+    degrees = all_degrees - merged.reserved_degrees
 
-    # The landmarks get the first ranks, and the other nodes follow in a random order.
-    at_random = random_order(keys)
+    # The landmarks get the first ranks, and the other nodes follow in their random order.
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
-    chosen = landmarks.choose(degrees[at_random], keys.types[at_random], quota)
-    order = np.concatenate([at_random[chosen], at_random[~chosen]])
+    chosen = landmarks.choose(degrees, keys.types, quota)
+    order, _ = group((~chosen).astype(np.int32), 2)
     ranks = np.append(inverse(order), np.int32(-1))
-    keys = keys.take(order)
-    local = handles.make(np.arange(len(keys)), keys.types, degrees[order])
-    signed = merged.signed.take(order)
-    by_relation = merged.degrees.take(order)
-    has_edges = by_relation.relation_counts > 0
-    is_trained = degrees[order] > 0
+    keys, signed, by_relation = keys.take(order), merged.signed.take(order), merged.degrees.take(order)
+    degrees, all_degrees, last_rows = (
+        take(degrees, order),
+        take(all_degrees, order),
+        take(found.last_rows, order),
+    )
+    arc_flags, first_times = take(merged.flags, order), take(merged.first_times, order)
+    local = handles.make(np.arange(len(keys)), keys.types, degrees)
+    has_edges, is_trained = all_degrees > 0, degrees > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
-    survey = Survey(by_relation, labels.relations_with_edges, _surveyed(labels))
     erased = Erased.of(task, losses.rows, labels.reach, keys.hashes(list(labels.types)))
     history, changes = compare_with_last_run(
-        task, keys, labels.types, by_relation, signed=signed, survey=survey, lost_rows=erased.nodes
+        last, last_rows, all_degrees, by_relation.relation_counts, signed, erased.nodes
     )
 
     established = np.zeros(len(keys), np.bool_)
     drawn = np.zeros(len(keys), np.bool_)
     if task.spec.snapshot.has_times:
-        established = ages_of(merged.first_times[order], labels.period.now) >= labels.period.cutoff
+        established = ages_of(first_times, labels.period.now) >= labels.period.cutoff
         drawn = labels.period.draws(np.arange(len(keys)) * shards + task.index)
         if task.spec.continues:
-            drawn &= merged.flags[order] & HAS_NEW_TEST_EDGE > 0
+            drawn &= arc_flags & HAS_NEW_TEST_EDGE > 0
             drawn &= can_drift(history, is_trained)
-    shuffled = ranks[at_random]
-    volunteers = Volunteers.of_shard(task, keys.types, by_relation, labels, shuffled[is_trained[shuffled]])
+    shuffled = ranks[:-1].compress(take(is_trained, ranks[:-1]))
+    volunteers = Volunteers.of_shard(task, keys.types, by_relation, labels, shuffled)
     flags = {
         Mark.LOOSE: has_edges & ~is_trained,
-        Mark.SAMPLED: (merged.flags[order] & IS_SAMPLED > 0) & is_trained,
+        Mark.SAMPLED: (arc_flags & IS_SAMPLED > 0) & is_trained,
         Mark.DRAWN: drawn,
         Mark.ESTABLISHED: established,
-        Mark.GIANT: are_giants(task.spec, by_relation.of()),
+        Mark.GIANT: are_giants(task.spec, all_degrees),
         Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }
     is_new = (history.partitions < 0) | history.awakened
@@ -145,7 +149,7 @@ def number(
         signed=signed,
         history=history,
         imprints=sampled_imprints,
-        last_imprints=Imprints.from_bytes(survey.last_imprints),
+        last_imprints=Imprints.from_bytes(last.imprints),
         volunteers=volunteers,
         catalogues=Catalogues.of_shard(keys.types, by_relation, labels),
         marked=marked,
@@ -154,7 +158,9 @@ def number(
         last_ranks=Rows(last_ranks[:-1]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
         announced=announce(task, marked, Whereabouts.of_shard(task.index, history, keys.types, has_edges)),
-        counts=_count(task, keys.types, by_relation, labels, changes, survey, is_new, erased),
+        counts=_count(
+            task, keys.types, by_relation, labels, changes, last, last_rows, int(all_degrees @ is_new), erased
+        ),
         size=ShardSize(nodes=len(keys), landmarks=int(chosen.sum()), without_edges=int((degrees == 0).sum())),
     )
 
@@ -170,8 +176,9 @@ def _count(
     degrees: Degrees,
     labels: Labels,
     changes: Changes,
-    survey: Survey,
-    is_new: Mask,
+    last: LastDirectory,
+    last_rows: I32,
+    arcs_of_new_nodes: int,
     erased: Erased,
 ) -> NodeCounts:
     """Count the shard's nodes, and how the edges are spread over them.
@@ -179,7 +186,7 @@ def _count(
     The spread shows up a broken join in the input, which keeps the totals but gives the edges to a few nodes.
     """
     relations = labels.relations_with_edges
-    type_of_entry = types.repeat(degrees.relation_counts)
+    type_of_entry = take(types, degrees.nodes)
     connected = {}
     at_hubs = {}
     for name in _surveyed(labels):
@@ -188,14 +195,16 @@ def _count(
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
         at_hubs[name] = beyond_hubs(degrees.edge_counts[entries], labels.relations[name].count)
     by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
-    edges = {name: labels.relations[name].count for name in connected}
+    hubs = find_hubs(
+        last, last_rows, degrees, {name: labels.relations[name].count for name in relations}, task.index
+    )
     return NodeCounts(
         by_type_code=by_type_code,
         connected=connected,
         at_hubs=at_hubs,
-        hubs=survey.hubs(edges, task.index) if task.spec.previous and not task.spec.lost else {},
-        survivors=survey.counts(),
+        hubs={name: hubs[name] for name in connected} if task.spec.previous and not task.spec.lost else {},
+        survivors=count_survivors(last, last_rows, degrees, relations, _surveyed(labels)),
         changes=changes,
-        arcs_of_new_nodes=degrees.of()[is_new].sum(),
+        arcs_of_new_nodes=arcs_of_new_nodes,
         shards_with_erasures=int(erased.is_any),
     )

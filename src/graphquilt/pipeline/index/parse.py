@@ -7,7 +7,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.checks.counts import Counts, Edges, blocks_of, combined, count, hashes_of
+from graphquilt.checks.counts import Counts, Edges, blocks_of, combined, count, hash_of, hashes_of
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
@@ -54,8 +54,7 @@ class SplitEdges(Columns):
     times: I64
     """These are empty if the graph has none."""
     keys: I64
-    types: I32
-    """A hash of each of the `SplitKeys`, and its type."""
+    """A hash of each of the `SplitKeys`."""
 
     def as_arcs(self) -> ArcsByTail:
         ends = np.column_stack([self.sources, self.targets]).ravel()
@@ -71,11 +70,16 @@ class SplitEdges(Columns):
         )
 
 
+class SplitCounts(Counts):
+    table_names: I64
+    """Their `hash_of`."""
+
+
 class Parsed(Outputs):
     labels: SplitLabels
     keys: Shuffle[SplitKeys]
     edges: SplitEdges
-    counts: Shuffle[Counts]
+    counts: Shuffle[SplitCounts]
     stamps: Shuffle[PackedStamps]
 
 
@@ -84,34 +88,33 @@ def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
     index, origin = matching(task).new[task.index]
     listed = listed_split(task.blobs, task.spec.snapshot, index)
-    facts, keys, edges = _read(task, listed, origin)
+    facts, keys, edges, ends, types = _read(task, listed, origin)
+    names, shards = list(facts.relations), layout(task.spec).shards
     reserve = Reserve.of(task)
-    labels = _with_samples(task, facts, edges, reserve)
-    summaries = summarize(edges.as_arcs(), edges.keys, list(facts.relations), task.spec.settings, reserve)
+    is_sampled = tickets_of(*ends) < reserve.sampled
+    labels = SplitLabels(**dict(facts), sampled_times=edges.times[is_sampled[: len(edges.times)]].tolist())
+    summaries, _ = summarize(edges.as_arcs(), edges.keys, names, task.spec.settings, reserve)
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
-    counts = count(_to_count(facts, edges), origin, task.spec.snapshot.splits, listed.of_its_table)
-    shards = layout(task.spec).shards
+    counts = count(
+        _to_count(facts, edges, ends, types), origin, task.spec.snapshot.splits, listed.of_its_table
+    )
+    counts = SplitCounts(**vars(counts), table_names=np.full_like(counts.keys, hash_of(facts.tally.table)))
     by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
-    return Parsed(labels, sent, edges, by_day, _stamps(edges, list(facts.relations), shards))
+    stamps = PackedStamps.of(ends_of(ends[0]), ends_of(ends[1]), edges.relations, names, edges.times, shards)
+    return Parsed(labels, sent, edges, by_day, Shuffle(*stamps))
 
 
-def _stamps(edges: SplitEdges, relations: list[str], shards: int) -> Shuffle[PackedStamps]:
-    ends = ends_of(edges.keys)
-    sources, targets = take(ends, edges.sources), take(ends, edges.targets)
-    return Shuffle(*PackedStamps.of(sources, targets, edges.relations, relations, edges.times, shards))
-
-
-def _to_count(facts: SplitFacts, edges: SplitEdges) -> Iterator[Edges]:
+def _to_count(facts: SplitFacts, edges: SplitEdges, ends: I64, types: I32) -> Iterator[Edges]:
     """There are none if the graph has no times. Those of a state count as if they had none."""
-    types = [use.name for use in facts.types]
+    names = [use.name for use in facts.types]
     for block in blocks_of(len(edges.times)):
-        sources, targets, times = edges.sources[block], edges.targets[block], edges.times[block]
+        times = edges.times[block]
         yield Edges(
             relations=hashes_of(list(facts.relations), edges.relations[block]),
-            sources=take(edges.keys, sources),
-            targets=take(edges.keys, targets),
-            source_types=hashes_of(types, take(edges.types, sources)),
-            target_types=hashes_of(types, take(edges.types, targets)),
+            sources=ends[0, block],
+            targets=ends[1, block],
+            source_types=hashes_of(names, types[0, block]),
+            target_types=hashes_of(names, types[1, block]),
             times=np.full_like(times, UNDATED) if facts.tally.declared.is_state else times,
             rows=np.ones_like(times),
         )
@@ -121,6 +124,9 @@ class _Read(NamedTuple):
     facts: SplitFacts
     keys: Shuffle[Keys]
     edges: SplitEdges
+    ends: I64
+    types: I32
+    """The hashes of the edges' sources, above those of their targets, and likewise their types."""
 
 
 def _read(task: Task, listed: Split, origin: int) -> _Read:
@@ -139,20 +145,22 @@ def _read(task: Task, listed: Split, origin: int) -> _Read:
         times = _concatenated([_numbers(each, "time", default=UNDATED) for each in columns], np.int64)
 
     keys = _take_out_keys(split, type_names)
+    end_types = keys.types[: 2 * len(given)].reshape(2, -1)
+    keys, bounds, key_of_end = keys.by_shard(type_names, layout(task.spec).shards)
     hashes = keys.hashes(type_names)
-    sum_of_rows = sum_rows(hashes, relations, relation_names, given, times)
-    shards = layout(task.spec).shards
-    receivers = hash_ranges(hashes, shards)
-    del hashes
-    keys, bounds, key_of_end = keys.distinct_by(receivers, shards)
+    of_all = take(hashes, key_of_end)
+    sum_of_rows = sum_rows(of_all, relations, relation_names, given, times)
     sources, targets = key_of_end[: 2 * len(given)].reshape(2, -1)
+    ends = of_all[: 2 * len(given)].reshape(2, -1)
 
     # A self-loop or an edge of weight zero shows that its nodes exist, and nothing more.
     factors = [task.spec.settings.relation_weights.get(name, 1.0) for name in relation_names]
     useful = (sources != targets) & (given > 0) & take(np.array(factors, bool), relations)
     if not useful.all():
-        sources, targets, relations = sources[useful], targets[useful], relations[useful]
-        given, times = given[useful], times[useful[: len(times)]]
+        rows = np.flatnonzero(useful)
+        sources, targets, relations, given = sources[rows], targets[rows], relations[rows], given[rows]
+        ends, end_types = ends.take(rows, axis=1), end_types.take(rows, axis=1)
+        times = times[rows] if len(times) else times
     weights, lifts = lifted(given)
     sums = moments(relations, weights, len(relation_names), lifts)
     facts = SplitFacts(
@@ -164,17 +172,14 @@ def _read(task: Task, listed: Split, origin: int) -> _Read:
         relations=dict(zip(relation_names, sums, strict=True)),
         dated_relations=_relation_names(each for each in columns if "time" in each),
         leads_to=[
-            (relation_names[relation], type_names[type])
-            for relation, type in _leads(relations, take(keys.types, sources), take(keys.types, targets))
+            (relation_names[relation], type_names[type]) for relation, type in _leads(relations, *end_types)
         ],
         sum_of_rows=sum_of_rows,
         marks=Marks.of(times),
         first_times=_first_times(relation_names, relations, times),
     )
-    edges = SplitEdges(
-        sources, targets, relations, logarithms(weights, lifts), times, keys.hashes(type_names), keys.types
-    )
-    return _Read(facts, Shuffle(keys.without_hashes(), bounds), edges)
+    edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, hashes)
+    return _Read(facts, Shuffle(keys.without_hashes(), bounds), edges, ends, end_types)
 
 
 def _first_times(names: list[str], relations: I32, times: I64) -> dict[str, int]:
@@ -185,16 +190,15 @@ def _first_times(names: list[str], relations: I32, times: I64) -> dict[str, int]
 
 def _leads(relations: I32, source_types: I32, target_types: I32) -> list[tuple[int, int]]:
     """Each relation and type such that an edge of the one leads to the other from another type."""
-    pairs = (relations * MOST_TYPES + target_types)[source_types != target_types]
-    last_of_runs = pairs[np.diff(pairs, append=np.int32(-1)) != 0]
-    return [divmod(pair, MOST_TYPES) for pair in np.flatnonzero(np.bincount(last_of_runs)).tolist()]
+    counts = np.bincount((relations * MOST_TYPES + target_types + 1) * (source_types != target_types))
+    return [divmod(pair, MOST_TYPES) for pair in np.flatnonzero(counts[1:]).tolist()]
 
 
 def _take_out_keys(split: list[CheckedRows], type_names: list[str]) -> Keys:
     """Every source, then every target, and then the listed nodes. Arrow's copy of their ids is freed."""
     keys = Keys.joined(
         [
-            Keys.of(_positions(type_names, rows.columns[label]), rows.columns.pop(ids))
+            Keys.unhashed(_positions(type_names, rows.columns[label]), rows.columns.pop(ids))
             for ids, label in (ENDS["edges"] | ENDS["nodes"]).items()
             for rows in split
             if ids in rows.columns
@@ -203,15 +207,6 @@ def _take_out_keys(split: list[CheckedRows], type_names: list[str]) -> Keys:
     if len(keys.text) > ID_BYTES_PER_SPLIT // 2:  # Otherwise the next task is glad of those pages.
         pa.default_memory_pool().release_unused()
     return keys
-
-
-def _with_samples(task: Task, facts: SplitFacts, edges: SplitEdges, reserve: Reserve) -> SplitLabels:
-    sources, targets = take(edges.keys, edges.sources), take(edges.keys, edges.targets)
-    is_sampled = tickets_of(sources, targets) < reserve.sampled
-    return SplitLabels(
-        **dict(facts),
-        sampled_times=edges.times[is_sampled[: len(edges.times)]].tolist(),
-    )
 
 
 def _numbers(edges: _EdgeColumns, column: InputColumn, default: int) -> Any:

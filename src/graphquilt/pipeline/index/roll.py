@@ -11,12 +11,13 @@ import numpy as np
 from graphquilt.dataflow import Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import Runs, read_columns, read_shuffle
 from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.grouping import joined
+from graphquilt.kernels.grouping import inverse, joined
 from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs
 from graphquilt.pipeline.index.origins import KEPT_ARCS, Origins
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import Wanted, answer, ask, number_rows
+from graphquilt.published.directory import Buckets
 
 T = TypeVar("T", bound=Columns)
 
@@ -56,6 +57,8 @@ class Rolls(Wanted):
     """What all the parts' rolls have of one shard."""
 
     bounds: I64
+    last_rows: I32
+    """For each of the shard's ranks, the row that it has in the previous run's directory."""
 
     def answer(self, by_rank: T) -> Shuffle[T]:
         return answer(Shuffle(Wanted(self.gaps), self.bounds), by_rank)
@@ -71,7 +74,8 @@ def identify(task: Task) -> Identified:
     """Tell each part who its nodes are."""
     assert task.spec.cache is not None
     called = read_shuffle(task.blobs, Wanted, cache.left_by_all(task, "collect.roll"), task.index)
-    rolls = Rolls(called.rows.gaps, called.bounds)
     keys = read_columns(task.blobs, Keys, [cache.left_for(task, "number.keys")])
     types = Origins.read(task.blobs, task.spec.cache.index).types
+    order = Buckets.of(keys, types, layout(task.spec).shards).order
+    rolls = Rolls(called.rows.gaps, called.bounds, inverse(order))
     return Identified(rolls.answer(Identities(keys.hashes(types))), rolls)

@@ -12,8 +12,8 @@ from typing import Annotated, Final, NamedTuple, Self
 import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, U8, Columns, RaggedBy, schema
-from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, ranges, take
+from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import bounds_of, ranges, runs_of, take
 from graphquilt.kernels.randomness import derive
 from graphquilt.kernels.simd import keep_if_low, prefetch, prefetch_item
 from graphquilt.method import signatures
@@ -22,6 +22,7 @@ from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline import imprints
 from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.imprints import NEIGHBOURS, NO_NEIGHBOUR
+from graphquilt.pipeline.index.distinct import fingerprint
 from graphquilt.pipeline.index.reserve import Reserve, ticket
 from graphquilt.settings import RunSettings
 
@@ -52,7 +53,7 @@ class ArcsByTail(NamedTuple):
 
 
 class Summaries(Columns):
-    """A row for each node. The first three columns are those of its `Degrees`."""
+    """A row for each node. The first three columns are like those of its `Degrees`, in any order."""
 
     relation_counts: I32
     relations: Annotated[I32, RaggedBy("relation_counts")]
@@ -85,50 +86,55 @@ def _seeds(relation: str, weights: str, factor: float) -> list[tuple[int, int]]:
 
 
 def summarize(
-    arcs: ArcsByTail, key_hashes: I64, relations: Sequence[str], settings: RunSettings, reserve: Reserve
-) -> Summaries:
-    """There is a hash for each tail and each head."""
+    arcs: ArcsByTail,
+    key_hashes: I64,
+    relations: Sequence[str],
+    settings: RunSettings,
+    reserve: Reserve,
+    sampled: I64 | None = None,
+) -> tuple[Summaries, I64]:
+    """There is a hash for each tail and each head.
+
+    Given the highest fingerprint that is `sampled` in each relation, it also lists those, with the relations.
+    """
     seeds = np.array(
         [_seeds(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations],
         np.int64,
-    )
-    seeds = seeds.reshape(-1, 2).T.copy()
+    ).reshape(-1, 2)
+    highest = np.full((len(relations), 2), -1)
+    highest[:, 0] = -1 if sampled is None else sampled
     nodes = len(arcs.bounds) - 1
     most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}
     found = Summaries(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(Summaries)))
     limits = np.array([max(reserve.sampled, reserve.unseen), reserve.sampled, reserve.last_time])
-    entries, lowest = _summarize(*arcs, key_hashes, seeds, limits, *vars(found).values())
-    return replace(
+    by_kind = np.column_stack([seeds, highest.ravel()])
+    entries, lowest, fingerprints = _summarize(*arcs, key_hashes, by_kind, limits, *vars(found).values())
+    trimmed = replace(
         found,
         relations=found.relations[:entries],
         edge_counts=found.edge_counts[:entries],
         lowest=found.lowest[:lowest],
     )
+    return trimmed, fingerprints
 
 
 @kernel("void(i8[:, ::1], i4[::1], i4[::1], i8[:, ::1])")
 def _hash_block(given: I64, kinds: I32, logarithms: I32, hashed: I64) -> None:
     """`given` has the hashes of the tails and of the heads, and the two seeds of each arc's kind."""
     tails, heads, of_edges, of_neighbours = given[0], given[1], given[2], given[3]
-    signed, summed, neighbours, tickets = hashed[0], hashed[1], hashed[2], hashed[3]
+    signed, summed, neighbours, tickets, fingerprints = hashed[0], hashed[1], hashed[2], hashed[3], hashed[4]
     signatures.of_arcs(of_edges, tails, heads, kinds, logarithms, signed, summed)
     for at in range(len(kinds)):
         neighbours[at] = imprints.hash_of_neighbour(of_neighbours[at], heads[at])
     for at in range(len(kinds)):
         tickets[at] = ticket(tails[at], heads[at])
-
-
-@inline
-def _insert_in_order(values: I32, count: int, value: int) -> None:
-    while count and values[count - 1] > value:
-        values[count] = values[count - 1]
-        count -= 1
-    values[count] = value
+    for at in range(len(kinds)):
+        fingerprints[at] = fingerprint(tails[at], heads[at])
 
 
 @kernel(
-    "UniTuple(i8, 2)(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8, "
+    "Tuple((i8, i8, i8[:, ::1]))(i8[::1], i4[::1], i4[::1], i4[::1], i8[::1], i4[::1], i8, "
     "i8[::1], i8[:, ::1], i8[::1], "
     "i4[::1], i4[::1], i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8[::1], i4[::1], i8[::1])"
 )
@@ -141,7 +147,7 @@ def _summarize(
     repeats: I32,
     first_tail: int,
     key_hashes: I64,
-    seeds: I64,
+    by_kind: I64,
     limits: I64,
     relation_counts: I32,
     relations: I32,
@@ -153,90 +159,86 @@ def _summarize(
     first_times: I64,
     signed: I32,
     checksums: I64,
-) -> tuple[int, int]:
-    """Fill in the columns of `Summaries`, and return the lengths of the ragged ones."""
+) -> tuple[int, int, I64]:
+    """Fill in the columns of `Summaries`, and return the lengths of the ragged ones and the fingerprints.
+
+    No loop goes by node, since a processor cannot foresee where a node's arcs end.
+    """
     reserved_below, sampled_below, last_time = limits
-    given = np.empty((4, _BLOCK), np.int64)
-    hashed = np.empty((4, _BLOCK), np.int64)
-    counts = np.zeros(seeds.shape[1] // 2, np.int64)
-    met = np.empty(len(counts), np.int32)
-    least = np.full((len(counts), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
-    entries = kept = time = done = 0
-    for node in range(len(bounds) - 1):
-        relations_met = reserved = flag = checksum = 0
-        signature = signatures.EMPTY
-        first_time = -UNDATED
-        for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
-            at = arc % np.uint64(_BLOCK)
-            if at == 0:
-                block = slice(done, done + _BLOCK)
-                _gather(
-                    bounds[node:],
-                    key_hashes[first_tail + node :],
-                    heads,
-                    kinds,
-                    done,
-                    key_hashes,
-                    seeds,
-                    given,
-                )
-                _hash_block(given, kinds[block], logarithms[block], hashed)
-                done += _BLOCK
+    relation_counts[:] = lowest_counts[:] = reserved_degrees[:] = flags[:] = checksums[:] = 0
+    first_times[:], signed[:] = -UNDATED, signatures.EMPTY
+    tails = runs_of(np.diff(bounds))
+    given, hashed = np.empty((4, _BLOCK), np.int64), np.empty((5, _BLOCK), np.int64)
+    fingerprints = np.empty((len(heads), 2), np.int64)
+    # For each relation, the last tail that had it and its entry. For each open entry, its tail and its sums.
+    last = np.full((len(by_kind) // 2, 2), -1, np.int32)
+    entry_of = np.zeros((_BLOCK + len(last), 3), np.int64)
+    least = np.full((len(entry_of), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
+    first = opened = entries = kept = sampled = 0
+    while first < len(heads):
+        tail = np.int64(tails[first + _BLOCK]) if first + _BLOCK < len(heads) else len(bounds) - 1
+        # A block ends with a node, unless that fills it.
+        stop = bounds[tail] if bounds[tail] > first else first + _BLOCK
+        _gather(tails[first:stop], heads[first:], kinds[first:], key_hashes, first_tail, by_kind, given)
+        _hash_block(given, kinds[first:stop], logarithms[first:stop], hashed)
+        for at in range(np.uint64(0), np.uint64(stop - first)):
+            arc = np.uint64(first) + at
             if not (rows := repeats[arc] if len(repeats) else 1):
                 continue
-            relation = np.uint32(kinds[arc] >> 1)
-            if not counts[relation]:
-                _insert_in_order(met, relations_met, kinds[arc] >> 1)
-                relations_met += 1
-            counts[relation] += rows
-            signature = signatures.merged(signature, hashed[0, at])
-            checksum = signatures.added(checksum, hashed[1, at], rows)
-            keep_if_low(least, relation, hashed[2, at])
+            node, kind = np.uint32(tails[arc]), np.uint32(kinds[arc])
+            relation = kind >> np.uint32(1)
+            is_new = last[relation, 0] != node
+            entry = np.uint32(max(opened * is_new, last[relation, 1] * (not is_new)))
+            opened += is_new
+            last[relation, 0], last[relation, 1] = node, entry
+            entry_of[entry, 0], entry_of[entry, 1] = node, relation
+            entry_of[entry, 2] += rows
+            keep_if_low(least, entry, hashed[2, at])
+            signed[node] = signatures.merged(signed[node], hashed[0, at])
+            checksums[node] = signatures.added(checksums[node], hashed[1, at], rows)
             time = times[arc] if len(times) else UNDATED
             if hashed[3, at] >= reserved_below:
-                flag |= IS_TRAINED
-                first_time = min(first_time, time)
+                first_times[node] = min(first_times[node], time)
             else:
-                reserved += rows
-                flag |= IS_SAMPLED * (hashed[3, at] < sampled_below)
-                flag |= HAS_NEW_TEST_EDGE * (time > last_time and not kinds[arc] & 1)
+                reserved_degrees[node] += rows
+                flags[node] |= IS_SAMPLED * (hashed[3, at] < sampled_below)
+                flags[node] |= HAS_NEW_TEST_EDGE * (time > last_time and not kind & 1)
+            if hashed[4, at] <= by_kind[kind, 2]:
+                fingerprints[sampled, 0], fingerprints[sampled, 1] = hashed[4, at], relation
+                sampled += 1
+        first = stop
+        if first == bounds[tail]:
+            for done in range(np.uint64(opened)):
+                node, count = np.uint32(entry_of[done, 0]), entry_of[done, 2]
+                relations[np.uint64(entries)], edge_counts[np.uint64(entries)] = entry_of[done, 1], count
+                for neighbour in range(NEIGHBOURS):
+                    lowest[np.uint64(kept + neighbour)] = least[done, neighbour]
+                entries += 1
+                kept += min(count, NEIGHBOURS)
+                relation_counts[node] += 1
+                lowest_counts[node] += min(count, NEIGHBOURS)
+            entry_of[:opened], least[:opened] = 0, NO_NEIGHBOUR
+            opened = 0
 
-        reserved_degrees[node] = reserved
-        flags[node] = flag
-        first_times[node] = first_time if flag & IS_TRAINED else time  # A likely time packs into fewer bits.
-        signed[node] = signature
-        checksums[node] = checksum
-        relation_counts[node] = relations_met
-        before = kept
-        for place in range(relations_met):
-            relation = np.uint32(met[place])
-            relations[entries] = relation
-            edge_counts[entries] = counts[relation]
-            for neighbour in range(NEIGHBOURS):
-                lowest[np.uint64(kept + neighbour)] = least[relation, neighbour]
-                least[relation, neighbour] = NO_NEIGHBOUR
-            entries += 1
-            kept += min(counts[relation], NEIGHBOURS)
-            counts[relation] = 0
-        lowest_counts[node] = kept - before
-    return entries, kept
+    likely = times[0] if len(times) else UNDATED  # It packs into fewer bits.
+    for row in range(len(flags)):
+        is_trained = first_times[row] != -UNDATED
+        flags[row] |= IS_TRAINED * is_trained
+        first_times[row] = first_times[row] if is_trained else likely
+    return entries, kept, fingerprints[:sampled]
 
 
-@kernel("void(i8[::1], i8[::1], i4[::1], i4[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1])")
+@kernel("void(i4[::1], i4[::1], i4[::1], i8[::1], i8, i8[:, ::1], i8[:, ::1])")
 def _gather(
-    bounds: I64, of_tails: I64, heads: I32, kinds: I32, first: int, key_hashes: I64, seeds: I64, given: I64
+    tails: I32, heads: I32, kinds: I32, key_hashes: I64, first_tail: int, by_kind: I64, given: I64
 ) -> None:
-    """What `_hash_block` takes, for the arcs from `first` on."""
-    tail = 0
-    for at in range(min(_BLOCK, len(heads) - first)):
-        arc = np.uint64(first + at)
-        prefetch_item(key_hashes, heads[np.uint64(min(first + at + _AHEAD, len(heads) - 1))])
-        while bounds[tail + 1] <= first + at:
-            tail += 1
-        given[0, at] = of_tails[tail]
-        given[1, at] = key_hashes[np.uint32(heads[arc])]
-        given[2, at] = seeds[0, np.uint32(kinds[arc])]
-        given[3, at] = seeds[1, np.uint32(kinds[arc])]
+    """What `_hash_block` takes."""
+    for at in range(len(tails)):
+        prefetch_item(key_hashes, heads[np.uint64(min(at + _AHEAD, len(heads) - 1))])
+        given[0, at] = key_hashes[np.uint64(first_tail + tails[at])]
+        given[1, at] = key_hashes[np.uint32(heads[at])]
+        given[2, at] = by_kind[np.uint32(kinds[at]), 0]
+        given[3, at] = by_kind[np.uint32(kinds[at]), 1]
 
 
 class Merged(NamedTuple):
@@ -255,7 +257,7 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     """The rows are those of the parts, end to end. All use the same codes for the relations."""
     columns = ([getattr(part, column.name) for part in parts] for column in schema(Summaries))
     sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
-    node_of_entry = node_of_row.repeat(sent.relation_counts)
+    node_of_entry = take(node_of_row, runs_of(sent.relation_counts))
     degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
     reserved, flags, first_times, signed, checksums = _merge(
         node_of_row,

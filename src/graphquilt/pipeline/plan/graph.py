@@ -107,7 +107,8 @@ def _index(
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
     identified = identify() if spec.cache else None
-    kept = survey_kept(identities=identified.identities, stock=take_stock()) if identified else None
+    stock = take_stock() if spec.cache else None
+    kept = survey_kept(identities=identified.identities, stock=stock) if identified and stock else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
     checked = check_stamps(new=parsed.stamps)
@@ -124,7 +125,7 @@ def _index(
     forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
     compared = None
     if spec.snapshot.has_times:
-        merged = merge_days(labels=labels, new=parsed.counts)
+        merged = merge_days(new=parsed.counts, stock=stock)
         compared = compare_days(labels=labels, merged=joined(merged.by_table))
     new_rows = compared.new_rows if compared and spec.follows else None
     approved = approve(labels=labels, counts=total(numbered.counts))

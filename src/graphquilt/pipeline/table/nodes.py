@@ -109,14 +109,12 @@ def read_filters(task: Task, job: TableJob) -> Filters:
     def by_shard(*kinds: NodeType) -> tuple[Shuffle[Keys], I32]:
         keys = Keys.joined(
             [
-                Keys.of(np.full(len(ids[end]), job.types.index(kind), np.int32), ids[end])
+                Keys.unhashed(np.full(len(ids[end]), job.types.index(kind), np.int32), ids[end])
                 for end, kind in enumerate(kinds)
                 for ids, *_ in found
             ]
         )
-        distinct, bounds, positions = keys.distinct_by(
-            keys.hash_ranges(job.type_names, job.shards), job.shards
-        )
+        distinct, bounds, positions = keys.by_shard(job.type_names, job.shards)
         return Shuffle(distinct.without_hashes(), bounds), positions
 
     ends, positions = by_shard(job.source, job.target) if has_edges else by_shard()
