@@ -14,6 +14,7 @@ from graphquilt.errors import (
 )
 from graphquilt.forks import Heirs, after_fork, cached_property, never_finalise
 from graphquilt.home import Home
+from graphquilt.inputs.erased import Erased
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.steps import Steps
@@ -96,11 +97,14 @@ class Pin:
             undo.callback(self._connections.close)
             self._hold: Lease | None = None
             self._reader_lock: ExitStack | None = None
+            self.erased = Erased()
+            """The home's list. Whoever holds the run for us must set it."""
             if isinstance(run, Chosen):
                 self._open_blobs()
                 self.record = run.record
             else:
                 ledger = self.ledger
+                self.erased = Erased.read(ledger.catalog)
                 self._open_blobs()
                 self.record, self._hold, self._reader_lock = _hold_published(ledger, self.blobs, run)
             undo.pop_all()
@@ -126,6 +130,11 @@ class Pin:
                 self._connections = _Connections(self.home.location, self.home.generation)
                 self._open_blobs()
                 self._is_inherited = False
+
+    def learn_of_erasures(self) -> None:
+        """Before an output. Without the catalog, that is recorded as being as old as our list."""
+        with suppress(UnavailableError, CatalogReplacedError):
+            self.erased = Erased.read(self.ledger.catalog, self.erased)
 
     def close(self) -> None:
         with self._changing:

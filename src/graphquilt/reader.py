@@ -23,6 +23,7 @@ from graphquilt.errors import (
     UnknownNodeError,
     UsageError,
 )
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.tables import Graph, Source
 from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
@@ -142,6 +143,15 @@ class Run(Analyses):
         self.types = {kind.name: kind for kind in self.manifest.types}
         self.relations = self.manifest.relations
         self._indexes: dict[tuple[str, str | None], index.TypeIndex | SteppedIndex] = {}
+        self._hiding = Erased(), Erased()
+
+    @property
+    def _hidden(self) -> Erased:
+        """The nodes that were erased after the night had read its input. No answer has them."""
+        erased, hidden = self._hiding
+        if erased is not (latest := self._pin.erased):
+            _, hidden = self._hiding = latest, latest.since(self.chosen.record.spec.snapshot.erased)
+        return hidden
 
     @_naming_lost_nodes
     def vectors(self, type: str, ids: Ids) -> F32:
@@ -190,8 +200,9 @@ class Run(Analyses):
         """Whether each id could be of this type, and the keys of those that could."""
         asked = id_array(self.kind(type), ids)
         valid = np.array(asked.is_valid())
+        valid[valid.copy()] = ~self._hidden.among(type, asked.drop_null())
         types = np.full(valid.sum(), self.manifest.type_names.index(type), np.int32)
-        return valid, Keys.of(types, asked.drop_null())
+        return valid, Keys.of(types, asked.filter(valid))
 
     def _lost_among(self, type: str, ids: list[Any], missed: Sequence[str]) -> list[Any]:
         valid, keys = self._keys(type, ids)
@@ -215,8 +226,8 @@ class Run(Analyses):
         formula = self._formula(relation)
         kinds = self.manifest.types if type is None else [self.kind(type)]
         types = {self.manifest.types.index(kind): kind for kind in kinds}
-        sources = all_sources(self.manifest)
-        return (batch for source in sources for _, batch in batches(self.blobs, source, types, formula))
+        sources, hidden = all_sources(self.manifest), self._hidden
+        return (batch for each in sources for _, batch in batches(self.blobs, each, types, formula, hidden))
 
     def export(
         self,
@@ -278,7 +289,11 @@ class Run(Analyses):
             leads = record.manifest == self.chosen.record.manifest and step is not None
             leads &= record.step is None or record.step.leads_to(step)
             since = Baseline(
-                run_id=record.id, space=record.space, manifest=record.contents, leads_to_ours=leads
+                run_id=record.id,
+                space=record.space,
+                manifest=record.contents,
+                leads_to_ours=leads,
+                erased=record.erased,
             )
             options = options.model_copy(update={"changed_since": since})
             return self._export(options, here=here, say=say)
@@ -307,9 +322,10 @@ class Run(Analyses):
                 return ExportClient(pin.ledger, pin.blobs, say, has_fleet=True).export(record, options)
             say(f"this machine is writing {options.place} alone, because a reader cannot give the fleet work")
         places.prepare(options, self.id)
+        pin.learn_of_erasures()
         nodes = sum(self.kind(name).nodes for name in options.types or self.types)
         perform_all = functools.partial(processes.perform_all, pin.home, pin.blobs, nodes)
-        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, record, options, perform_all)
+        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, record, pin.erased, options, perform_all)
         vectors = writer.write().vectors
         if not writer.is_recorded:
             say(f"`graphquilt outputs` will not list {options.place}: we cannot change the catalog")
@@ -557,6 +573,9 @@ class Run(Analyses):
             return self._index(search.type, search.relation).cells(stock)
 
         cells, search = get_cells(), search._replace(k=min(search.k, nodes))
+        if search.type in (hidden := self._hidden).types:
+            kind = self.kind(search.type)
+            search = search._replace(are_hidden=lambda ids: hidden.among(kind.name, id_array(kind, ids)))
         search.check_cost(min(int(cells.bounds[-1]), nodes))
         found = search.best(cells, queries, excluded)
         is_approximate = search.exact is False and cells.router

@@ -164,7 +164,8 @@ def tabulate(
         places.prepare(options, run.id)
         if caller is None:
             return _told(ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs))
-        writer = partial(ReadersWriter, pin.home, ledger, blobs, run, options, inputs=inputs)
+        pin.learn_of_erasures()
+        writer = partial(ReadersWriter, pin.home, ledger, blobs, run, pin.erased, options, inputs=inputs)
 
         def lead(fleet: Fleet) -> Exported:
             on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))

@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike
 
 from graphquilt.errors import BadInputError
 from graphquilt.home import Home
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.rows import by_table, check_tallies
 from graphquilt.inputs.schema import LABELS, Assumed
 from graphquilt.inputs.snapshot import read_rows
@@ -79,6 +80,8 @@ class Edges(NamedTuple):
     say_once: Callable[[str], None]
     unlike: frozenset[str] = frozenset()
     """The types whose ids are integers in one of two runs, and strings in the other."""
+    erased_by: str | None = None
+    """Only the nodes that were erased by this digest are left out, and not all."""
 
     @classmethod
     def of(
@@ -114,8 +117,15 @@ class Edges(NamedTuple):
         tallies = []
         strings = {name for name, kind in self.types.items() if kind.textual}
         with connected(self.home) as (ledger, blobs):
+            erased = Erased.read(ledger.catalog)
             for excerpt, columns, tally, *_ in read_rows(
-                self.graph, self.settings, blobs, ledger.catalog, self.assumed, published_strings=strings.copy
+                self.graph,
+                self.settings,
+                blobs,
+                ledger.catalog,
+                self.assumed,
+                published_strings=strings.copy,
+                erased=erased if self.erased_by is None else erased.until(self.erased_by),
             ):
                 tallies.append(tally)
                 if excerpt.file.holds == "edges":

@@ -118,7 +118,7 @@ class Trained(NamedTuple):
         """Those of these nodes, in both directions, by node and then by time."""
         found = {type: [np.empty(0, _ARC)] for type in nodes}
         settings = self.record.spec.settings
-        for kind, table in edges.read() if nodes else ():
+        for kind, table in edges._replace(erased_by=self.record.spec.snapshot.erased).read() if nodes else ():
             ends = ("src", kind.src_type), ("dst", kind.dst_type)
             seed = derive(kind.relation, settings.weights, settings.relation_weights.get(kind.relation, 1.0))
             for is_backward, ((own, type), (other, other_type)) in enumerate([ends, ends[::-1]]):

@@ -75,6 +75,8 @@ class Analyses(Reader):
             min_score = groups.USUAL_SCORE if seeds is None else groups.USUAL_SCORE_FROM_SEEDS
         screen = validated(Screen, {"min_score": min_score, "min_degree": min_degree})
         pin, kind = self._open_pin(), self.kind(type)
+        pin.learn_of_erasures()
+        erased = pin.erased
         exact = exactness(exact=how.get("exact"), approximate=how.get("approximate", False))
         say = _saying(progress=how.get("progress", True))
         search = groups.Search(self, kind, min_score, min_degree, say, exact)
@@ -96,7 +98,7 @@ class Analyses(Reader):
             found.approximate, found.overlap = report.approximate, report.overlap
         if options:
             writer = ReadersWriter(
-                pin.home, pin.ledger, pin.blobs, pin.record, options, in_threads(pin.blobs)
+                pin.home, pin.ledger, pin.blobs, pin.record, erased, options, in_threads(pin.blobs)
             )
             writer.write(given=found.as_file())
         return found

@@ -22,6 +22,7 @@ from graphquilt.following.night import Night
 from graphquilt.following.pages import PLACED, Pages
 from graphquilt.following.table import KEYED, NodeTable, lock
 from graphquilt.inputs.arrivals import Arrivals, Found
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.roster import Entry, FileKey
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import group, inverse
@@ -93,6 +94,7 @@ class Follower:
         pages = Pages(folder, is_named=bool(locked), patience=0.02 if is_following else 2)
         self._pages = self._stack.enter_context(closing(pages))
         self._folder, self._of_the_night = folder, self._stack.enter_context(ExitStack())
+        self._erased = Erased()
         self._night_key: object = None
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}
@@ -182,6 +184,7 @@ class Follower:
 
     def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
+        self._erased = Erased.read(self._ledger.catalog, self._erased)
         batch, faults = self._batch(), list(found.faults)
         late = time.monotonic() + _SECONDS_FOR_OLD_FILES
         for arrival in found.arrivals:
@@ -192,7 +195,7 @@ class Follower:
             try:
                 if file in self._refused:
                     raise BadInputError(self._refused[file])
-                for checked in arrival.rows(batch.strings, ROWS_OF_A_STEP):
+                for checked in arrival.rows(batch.strings, ROWS_OF_A_STEP, self._erased):
                     if batch.rows + len(checked.columns["src"]) > ROWS_OF_A_STEP:
                         self._step(batch, None)
                         if should_stop():
@@ -245,6 +248,7 @@ class Follower:
             facts=facts.model_dump_json().encode(),
             inputs=[facts.data],
             run_id=run_id,
+            erased=self._erased.digest,
         )
         if not (tip and tip.step):
             raise OvertakenError

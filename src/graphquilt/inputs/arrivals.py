@@ -12,6 +12,7 @@ from datetime import UTC, datetime
 from typing import NamedTuple, TypeVar
 
 from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.inspection import bound, list_tables, opened_file, with_kinds_of_ids
@@ -54,10 +55,10 @@ class Arrival(NamedTuple):
     file: BoundFile | None
     """Its table's window has just the rows that are new. It is None if there are none."""
 
-    def rows(self, strings: set[str], most: int) -> Iterator[CheckedRows]:
+    def rows(self, strings: set[str], most: int, erased: Erased | None = None) -> Iterator[CheckedRows]:
         """At most so many at a time. `strings` are the types whose ids are such."""
         if self.file and self.file.metadata.rows:
-            for rows in rows_of(with_kinds_of_ids(bound([self.file], None), strings.copy)[0]):
+            for rows in rows_of(with_kinds_of_ids(bound([self.file], None), strings.copy)[0], erased=erased):
                 check_tallies([rows.tally] if rows.tally.skipped else [])
                 for start in range(0, len(rows.columns["src"]), most):
                     yield rows._replace(

@@ -194,12 +194,13 @@ def read_rows(
     *,
     keeps_undated: bool = False,
     published_strings: Callable[[], set[str]] = set,
+    erased: Erased | None = None,
 ) -> Iterator[CheckedRows]:
     """Read a graph in this process, as a run would, but with no snapshot and no limit on the bad rows."""
     files = inspect(
         graph, settings, blobs, catalog, published_strings, assumed=assumed, keeps_undated=keeps_undated
     ).files
-    yield from rows_of(files, keeps_undated=keeps_undated)
+    yield from rows_of(files, keeps_undated=keeps_undated, erased=erased)
 
 
 def rows_of(

@@ -12,6 +12,7 @@ from typing import Self
 import numpy as np
 import pyarrow as pa
 
+from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.published import scan
@@ -85,9 +86,11 @@ class Removals(Frozen):
     added_to_ours: scan.Stretch | None = None
     types: tuple[int, ...]
     """Our code for each of its types."""
+    unseen: Erased
+    """No reader of the other run was given these, so nobody need be told of them."""
 
     @classmethod
-    def of(cls, shard: int, contents: Manifest, other: Manifest) -> Self:
+    def of(cls, shard: int, contents: Manifest, other: Manifest, unseen: Erased) -> Self:
         ours, theirs = len(contents.shards), len(other.shards)
         added, added_to_ours = (
             scan.Stretch(step=each.step, stretch=shard, stretches=theirs) if isinstance(each, View) else None
@@ -98,13 +101,18 @@ class Removals(Frozen):
             ours=contents.shards[shard * ours // theirs : -(-(shard + 1) * ours // theirs)],
             added=added,
             added_to_ours=added_to_ours,
+            unseen=unseen,
             types=_codes_in(contents.types, other.types),
         )
 
-    def batches(self, blobs: Blobs, types: Mapping[int, NodeType]) -> Iterator[tuple[NodeType, pa.Array]]:
+    def batches(
+        self, blobs: Blobs, types: Mapping[int, NodeType], hidden: Erased
+    ) -> Iterator[tuple[NodeType, pa.Array]]:
         """The ids of the nodes that are gone. `types` are by their number in the other run."""
         keys = _keys(blobs, [self.shard], self.added)
         is_gone = _keys(blobs, self.ours, self.added_to_ours).find(_recoded(keys, self.types)) < 0
+        is_gone |= scan.are_erased(hidden, types, keys)
+        is_gone &= ~scan.are_erased(self.unseen, types, keys)
         for number, kind in types.items():
             gone = np.flatnonzero(is_gone & (keys.types == number))
             for start in range(0, len(gone), scan.BATCH_ROWS):

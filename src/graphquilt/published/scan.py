@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeAlias
 import numpy as np
 import pyarrow as pa
 
+from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.published.directory import read_biases, read_shard
@@ -134,17 +135,28 @@ def _as_floats(codes: U8) -> pa.Array:
     return pa.FixedSizeListArray.from_arrays(published_vectors(codes).reshape(-1), DIMENSION)
 
 
+def are_erased(erased: Erased, types: Mapping[int, NodeType], keys: Keys) -> Mask:
+    """Which of the keys are, among those of these types."""
+    found = np.zeros(len(keys), np.bool_)
+    for number, kind in types.items():
+        if kind.name in erased.types:
+            members = np.flatnonzero(keys.types == number)
+            found[members] = erased.among(kind.name, keys.take(members).ids(textual=kind.textual))
+    return found
+
+
 def batches(
     blobs: Blobs,
     source: Source,
     types: Mapping[int, NodeType],
     formula: BiasFormula,
+    hidden: Erased,
     choose: Callable[[Blobs, Listing], Mask] | None = None,
     encode: Callable[[U8], pa.Array] = _as_floats,
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
     """Yield the source's nodes of these types, given by number, in batches that each hold one type."""
     nodes = list_nodes(blobs, source, formula)
-    chosen = choose(blobs, nodes) if choose else True
+    chosen = ~are_erased(hidden, types, nodes.keys) & (choose(blobs, nodes) if choose else True)
     for number, kind in types.items():
         members = np.flatnonzero((nodes.keys.types == number) & chosen)
         for start in range(0, len(members), BATCH_ROWS):

@@ -123,6 +123,8 @@ class Search(NamedTuple):
     relation: str | None = None
     exact: bool | None = None
     """As `exactness` gives it."""
+    are_hidden: Callable[[list[Id]], Mask] | None = None
+    """Which of some nodes are erased. The cells in memory keep them, so that a server need read nothing."""
 
     def check_cost(self, targets: int) -> None:
         if self.exact is None and targets > MOST_TARGETS:
@@ -133,6 +135,24 @@ class Search(NamedTuple):
 
     def best(self, cells: Cells, queries: F32, excluded: Sequence[Set[Id]]) -> list[list[Neighbour]]:
         """A query's list does not depend on the other queries, or on what is in memory."""
+        found = self._best(cells, queries, excluded)
+        rows, k = list(range(len(found))), self.k
+        while self.are_hidden and rows:
+            flags = iter(self.are_hidden([each.id for row in rows for each in found[row]]).tolist())
+            full = [row for row in rows if len(found[row]) == k]
+            for row in rows:
+                found[row] = [each for each in found[row] if not next(flags)][: self.k]
+            rows, k = [row for row in full if len(found[row]) < self.k], 2 * k
+            longer = (
+                self._replace(k=k)._best(cells, queries[rows], [excluded[row] for row in rows])
+                if rows
+                else []
+            )
+            for row, each in zip(rows, longer, strict=True):
+                found[row] = each
+        return found
+
+    def _best(self, cells: Cells, queries: F32, excluded: Sequence[Set[Id]]) -> list[list[Neighbour]]:
         size = int(cells.bounds[-1])
         spare = np.array([len(some) for some in excluded], np.int64)
         rankings: list[list[Neighbour]] = [[] for _ in queries]

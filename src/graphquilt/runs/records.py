@@ -209,6 +209,8 @@ class Step(Frozen):
     followed: bool
     """Whether `follow` made it. Otherwise `run --incremental` did."""
     made: float
+    erased: str = Field(default="", exclude_if=lambda digest: not digest)
+    """The digest of the list of erased nodes when it was made."""
 
     def leads_to(self, other: "Step | None") -> bool:
         if other is None or other.number < self.number:
@@ -337,6 +339,11 @@ class RunRecord(Frozen):
         """The blob that names all that a reader needs."""
         assert self.manifest, "only a complete run has vectors"
         return self.step.contents if self.step else self.manifest
+
+    @property
+    def erased(self) -> tuple[str, str]:
+        """Digests of the list: of the nodes that it lacks, and of those that no reader of it was given."""
+        return self.spec.snapshot.erased, (self.step and self.step.erased) or self.spec.snapshot.erased
 
     @property
     def overlay_space(self) -> str:

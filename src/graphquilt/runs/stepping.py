@@ -62,6 +62,7 @@ class StepWriter:
         facts: bytes = b"",
         inputs: Sequence[BlobRef] = (),
         run_id: str | None = None,
+        erased: str = "",
     ) -> Tip | None:
         """None if the tip has moved, or the ID is taken. The `inputs` lie in `step_input_space`."""
         night, before, blobs = tip.night, tip.step, self._blobs
@@ -98,6 +99,7 @@ class StepWriter:
             latest=latest,
             followed=self._followed,
             made=time.time(),
+            erased=erased,
         )
         return self._steps.append(tip, step, is_named=run_id is not None)
 

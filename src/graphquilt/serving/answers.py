@@ -9,7 +9,9 @@ from typing import Final, NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from graphquilt.analysis.edges import degrees_or_zero
 from graphquilt.errors import UnknownNodeError
+from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import F32
 from graphquilt.published.filter_rule import as_ids_of, ids_from_text
 from graphquilt.published.format import NodeType
@@ -72,6 +74,7 @@ class Answers:
         """From an edition of the same night, it takes over the lists that are unchanged."""
         self.run = run
         self.recent = RecentNodes()
+        self._erased: Erased | None = None
         self.searched: set[Searched] = set()
         self.accuracies: dict[Probe, api.Accuracy] = {}
         if alike and alike.run is not run and _round_of(alike.run) == _round_of(run):
@@ -101,6 +104,11 @@ class Answers:
             relations=list(run.relations),
             stock={type: len(ids) for type, ids in stock.items()},
         )
+
+    def hide(self, erased: Erased) -> None:
+        if erased is not self._erased:
+            self.run._pin.erased = erased
+            self.recent, self._erased = RecentNodes(), erased
 
     def warm(self, preload: Collection[str], searched: Set[Searched], probes: Iterable[Probe]) -> None:
         """Read what the first requests would wait for, and load the kernels that they need."""
@@ -148,7 +156,7 @@ class Answers:
             return {}
         if (key := (probe.type, probe.with_bias)) not in self._queries:
             ids = some_ids(self.run.blobs, self.run.manifest, self.run.kind(probe.type), MEASURED_LISTS)
-            ids = list(compress(ids, self.run.degrees(probe.type, ids)))
+            ids = list(compress(ids, degrees_or_zero(self.run, probe.type, ids)))
             self._queries[key] = (self.run.queries if probe.with_bias else self.run.vectors)(probe.type, ids)
         return {"approximate": True, "overlap": search(self._queries[key]).overlap}
 

@@ -145,9 +145,10 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def lookup(asked: api.Lookup) -> Response:
         """Each node's unit vector, bias and degree. The vector of a node without edges is random."""
         edition = editions.served()
-        if (results := edition.recent.get(asked)) is None:
+        recent = edition.recent  # An erasure replaces it, and what is found meanwhile must go too.
+        if (results := recent.get(asked)) is None:
             results = await batcher.call(edition.lookup, asked.ids, asked.type, asked.relation)
-            edition.recent.put(asked, results)
+            recent.put(asked, results)
         return as_json(api.Nodes(run=edition.run.id, results=results))
 
     @app.post("/v1/recommend", response_model=api.Rankings)

@@ -11,6 +11,7 @@ from typing import Final, NamedTuple, Self
 import pyarrow as pa
 
 from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.inputs.erased import Erased
 from graphquilt.paths import memory_file
 from graphquilt.pin import Chosen
 from graphquilt.reader import Run
@@ -63,6 +64,7 @@ class Editions:
     def __init__(self, options: ServerOptions, shared: Shared) -> None:
         self.shared = shared
         self.approximate = options.approximate
+        self.erased = Erased()
         self._options = options
         self._loaded: dict[int, Answers] = {}
 
@@ -71,6 +73,7 @@ class Editions:
         tried = None
         while (number := int(self.shared.edition)) != tried:  # It may be dropped just as we look.
             if answers := self._loaded.get(number):
+                answers.hide(self.erased)
                 return answers
             tried = number
         raise UnavailableError("no run is loaded yet; the server's log says what it is waiting for")

@@ -24,11 +24,12 @@ TOKEN_VARIABLE: Final = "GRAPHQUILT_TOKEN"
 
 
 class Order(StrEnum):
-    """What a worker is told. All but the last name an edition's number, and a load brings its descriptor."""
+    """What a worker is told. The first three name an edition. A load and a list bring a descriptor."""
 
     LOAD = auto()
     LOAD_WHAT_IS_LEFT = auto()
     DROP = auto()
+    ERASE = auto()
     ANSWER = auto()
 
 

@@ -19,7 +19,8 @@ from typing import Final, NamedTuple
 
 import pyarrow as pa
 
-from graphquilt.paths import PYTHON
+from graphquilt.inputs.erased import Erased
+from graphquilt.paths import PYTHON, memory_file
 from graphquilt.reader import Run
 from graphquilt.serving.editions import Edition, let_go_later
 from graphquilt.serving.options import TOKEN_VARIABLE, Order, ServerOptions
@@ -72,6 +73,7 @@ class Worker:
         self._beats = shared.beats[slot : slot + 1]
         self._last_beat = int(self._beats[0])
         self._takes_requests = False
+        self._erased = ""
         self.pipe, theirs = Pipe()
         descriptors = theirs.fileno(), listener.fileno(), shared.descriptor
         environment = {name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE}
@@ -117,6 +119,14 @@ class Worker:
             if number not in wanted:
                 self._send(f"{Order.DROP} {number}")
                 del self.loaded[number]
+
+    def tell_of(self, erased: Erased) -> None:
+        if erased.digest != self._erased:
+            with os.fdopen(memory_file("erased"), "wb") as file:
+                file.write(erased.model_dump_json().encode())
+                file.seek(0)
+                self._send(Order.ERASE, file.fileno())
+            self._erased = erased.digest
 
     def take_requests(self) -> None:
         if not self._takes_requests:
@@ -248,6 +258,7 @@ class Rollout:
         # While nobody answers, a run that has lost a blob is better than none.
         despite_losses = [] if is_answering else [self.served.number] if self.served else list(wanted)
         for worker in workers:
+            worker.tell_of(self._runs.erased)
             worker.work_towards(wanted, despite_losses)
             if worker.is_serving or (worker.failures and not is_answering):  # A 503 is better than silence.
                 worker.take_requests()

@@ -13,6 +13,7 @@ from weakref import WeakSet
 
 from graphquilt.errors import BlobLostError, UnavailableError, UnknownRunError, describe
 from graphquilt.home import Home
+from graphquilt.inputs.erased import Erased
 from graphquilt.pin import Chosen
 from graphquilt.reader import Run
 from graphquilt.runs.ledger import Ledger
@@ -69,6 +70,8 @@ class RunWatcher(Watcher[Run]):
         """The server sets this."""
         self.looked_at = 0.0
         """When we last began a look that found `latest` to be current, by the monotonic clock."""
+        self.erased = Erased()
+        """It reaches whatever is served at once, even while the current run cannot be loaded."""
         self._home = home
         self._connection = ExitStack()
         self._ledger: Ledger | None = None
@@ -172,6 +175,7 @@ class RunWatcher(Watcher[Run]):
             self._ledger = Ledger(self._connection.enter_context(closing(home.existing_catalog())))
             self._connected_to = home.generation, home.cluster
         record = Steps(self._ledger).current()
+        self.erased = Erased.read(self._ledger.catalog, self.erased)
         if record is None and self.run:
             raise UnavailableError(f"{home.location} no longer has a current run")
         return Chosen(record, home.generation) if record else None

@@ -20,6 +20,7 @@ import uvloop
 
 from graphquilt import logs
 from graphquilt.errors import brief, describe
+from graphquilt.inputs.erased import Erased
 from graphquilt.serving.app import THREADS, make_app
 from graphquilt.serving.connections import KEEP_ALIVE_SECONDS, accept
 from graphquilt.serving.editions import Edition, Editions
@@ -55,6 +56,9 @@ def _obey(pipe: Connection, editions: Editions, slot: int, take_requests: Callab
             order, _, number = pipe.recv_bytes().decode().partition(" ")
             if order == Order.ANSWER:
                 take_requests()
+            elif order == Order.ERASE:
+                with os.fdopen(recv_handle(pipe), "rb") as file:
+                    editions.erased = Erased.model_validate_json(file.read())
             elif order == Order.DROP:
                 editions.drop(int(number))
             else:

@@ -26,6 +26,7 @@ from graphquilt.published.filter_rule import Relations, are_known, ids_in, refus
 from graphquilt.published.filters import rows_of_split
 from graphquilt.published.format import Manifest, NodeType, gather_codes
 from graphquilt.published.overlay import read_contents, read_tables, read_whole_shard
+from graphquilt.published.scan import are_erased
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import Blobs
 
@@ -205,8 +206,9 @@ def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Ke
         biases=biases if job.options.with_bias else biases * TIE_BREAK,
         has_edges=degrees.relation_counts > 0,
     )
-    is_source = keys.types == job.types.index(job.source)
-    is_allowed = (keys.types == job.types.index(job.target)) & nodes.has_edges
+    is_left = ~are_erased(job.hidden, dict(enumerate(job.types)), keys)
+    is_source = (keys.types == job.types.index(job.source)) & is_left
+    is_allowed = (keys.types == job.types.index(job.target)) & nodes.has_edges & is_left
     if screen := job.options.screen:
         is_source = is_allowed = is_allowed & (degrees.of() >= screen.min_degree)
     if job.options.only:

@@ -17,6 +17,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.errors import UsageError
+from graphquilt.inputs.erased import Erased
 from graphquilt.kernels import quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.published import scan
@@ -100,6 +101,7 @@ class File(Frozen):
     encoding: Encoding
     run_id: str | None
     has_queries: bool
+    hidden: Erased
     earlier: Earlier | None = None
     removals: Removals | None = None
     """In an export of changes, a file has one of these two."""
@@ -133,13 +135,25 @@ class File(Frozen):
         choose = self.earlier.changed if self.earlier else None
         encode = partial(self.encoding.encode, blobs)
         for source in self.sources:
-            for kind, batch in scan.batches(blobs, source, self.types, self.formula, choose, encode):
+            for kind, batch in scan.batches(
+                blobs, source, self.types, self.formula, self.hidden, choose, encode
+            ):
                 for name in self.scaled:
                     batch = batch.append_column(f"{name}_scale", scales_of(batch[name]))
                 yield kind, batch
 
-    def count_changed(self, blobs: Blobs) -> int:
-        return sum(len(batch) for _, batch in self.batches(blobs)) if self.earlier else 0
+    def count(self, blobs: Blobs) -> int:
+        """Its vectors, where the manifest cannot tell."""
+        if self.earlier:
+            return sum(len(batch) for _, batch in self.batches(blobs))
+        if not (self.hidden and self.content in ("table", "vector", "query", "words")):
+            return 0
+        count = 0
+        for source in self.sources:
+            keys = scan.list_nodes(blobs, source, self.formula).keys
+            is_ours = np.isin(keys.types, list(self.types))
+            count += int(np.sum(is_ours & ~scan.are_erased(self.hidden, self.types, keys)))
+        return count
 
     def chunks(self, blobs: Blobs) -> Iterator[bytes]:
         """The file's bytes, a batch of nodes at a time."""
@@ -159,8 +173,14 @@ def chosen_types(contents: Manifest, claim: Claim) -> dict[int, NodeType]:
 
 
 def list_files(
-    contents: Manifest, manifest: BlobRef, claim: Claim, baseline: Manifest | None = None
+    contents: Manifest,
+    manifest: BlobRef,
+    claim: Claim,
+    hidden: Erased,
+    unseen: Erased,
+    baseline: Manifest | None,
 ) -> list[File]:
+    """Of the erased nodes, the run has the `hidden`. The `baseline` has the `unseen`, but gave none."""
     whole = File(
         name="",
         content="table",
@@ -170,10 +190,11 @@ def list_files(
         encoding=Encoding(precision=claim.precision, dimensions=claim.dimensions, manifest=manifest),
         run_id=claim.run_id,
         has_queries=contents.has_queries,
+        hidden=hidden,
     )
     match claim.format:
         case "parquet":
-            return list(_parquet_files(contents, whole, claim, baseline))
+            return list(_parquet_files(contents, whole, claim, unseen, baseline))
         case "npy":
             return list(_numpy_files(whole))
         case "word2vec" if claim.precision == "float32":
@@ -185,7 +206,7 @@ def list_files(
 
 
 def _parquet_files(
-    contents: Manifest, whole: File, claim: Claim, baseline: Manifest | None
+    contents: Manifest, whole: File, claim: Claim, unseen: Erased, baseline: Manifest | None
 ) -> Iterator[File]:
     """A column has one data type, so integer ids and string ids go to separate files."""
     tag = claim.tag
@@ -205,10 +226,10 @@ def _parquet_files(
     before = scan.stretches_of(baseline, len(stretches), skipped) if baseline else []
     for number, stretch in enumerate(stretches):
         add(f"steps-{number:05}", [stretch], before[number : number + 1])
-    if baseline and not has_only_steps:
+    if baseline and not (has_only_steps and whole.hidden.digest == unseen.digest):
         gone = whole.model_copy(update={"sources": (), "types": chosen_types(baseline, claim)})
         for number in range(len(baseline.shards)):
-            removals = Removals.of(number, contents, baseline)
+            removals = Removals.of(number, contents, baseline, unseen)
             pieces[f"removed-{number:05}"] = gone.model_copy(update={"removals": removals})
     last = {}
     for stem, piece in pieces.items():
@@ -270,7 +291,7 @@ def _rows(blobs: Blobs, file: File) -> Iterator[pa.RecordBatch]:
     zeros = [0] * file.encoding.dimensions
     blank = {"vector": zeros, "query": zeros, "partition": -1, "removed": True}
     blank |= dict.fromkeys(("bias", "degree", "vector_scale", "query_scale"), 0)
-    for kind, ids in file.removals.batches(blobs, file.types) if file.removals else ():
+    for kind, ids in file.removals.batches(blobs, file.types, file.hidden) if file.removals else ():
         row = {"type": kind.name, **blank}
         yield pa.record_batch({"id": ids} | {name: pa.repeat(value, len(ids)) for name, value in row.items()})
 
@@ -305,7 +326,11 @@ def _folder_name(type_name: str) -> str:
 def _vector_array(blobs: Blobs, file: File) -> Iterator[bytes]:
     dtype = np.dtype(file.encoding.precision)
     header = io.BytesIO()
-    layout = {"descr": dtype.str, "fortran_order": False, "shape": (file.nodes, file.encoding.dimensions)}
+    layout = {
+        "descr": dtype.str,
+        "fortran_order": False,
+        "shape": (file.count(blobs) if file.hidden else file.nodes, file.encoding.dimensions),
+    }
     np.lib.format.write_array_header_1_0(header, layout)
     yield header.getvalue()
     for _, batch in file.batches(blobs):
@@ -314,7 +339,9 @@ def _vector_array(blobs: Blobs, file: File) -> Iterator[bytes]:
 
 def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
     parts = [batch[file.content].to_numpy(zero_copy_only=False) for _, batch in file.batches(blobs)]
-    values = np.concatenate(parts)
+    values = np.concatenate(
+        parts or [pa.array([], file.columns.field(file.content).type).to_numpy(zero_copy_only=False)]
+    )
     if values.dtype == object:
         if any(text.endswith("\0") for text in values):
             raise UsageError(f"some ids for {file.name} end in a NUL, which NumPy would drop; use Parquet")
@@ -331,7 +358,7 @@ def _column_array(blobs: Blobs, file: File) -> Iterator[bytes]:
 
 
 def _word_vectors(blobs: Blobs, file: File) -> Iterator[bytes]:
-    yield f"{file.nodes} {file.encoding.dimensions}\n".encode()
+    yield f"{file.count(blobs) if file.hidden else file.nodes} {file.encoding.dimensions}\n".encode()
     line = "%s" + " %.6f" * file.encoding.dimensions + "\n"
     for kind, batch in file.batches(blobs):
         rows = zip(_words(kind, batch), scan.vectors_of(batch), strict=True)

@@ -28,6 +28,8 @@ class Baseline(Frozen):
     """Its `RunRecord.contents`."""
     leads_to_ours: bool = Field(default=False, repr=False, exclude_if=lambda leads: not leads)
     """Whether the run that is exported is this one with further steps."""
+    erased: tuple[str, str] = Field(default=("", ""), repr=False, exclude_if=lambda digests: not any(digests))
+    """Its `RunRecord.erased`."""
 
 
 ChangedSince: TypeAlias = Annotated[Baseline | None, Field(exclude_if=lambda baseline: baseline is None)]

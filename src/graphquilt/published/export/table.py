@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.dataflow.tasks import RunSpec
+from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import F32, I32
 from graphquilt.published.export.options import TableInputs, TableOptions
 from graphquilt.published.export.places import Claim
@@ -38,9 +39,10 @@ class TableJob(Frozen):
     types: tuple[NodeType, ...]
     shards: int
     partitions: int
+    hidden: Erased
 
     @classmethod
-    def of(cls, contents: Manifest, place: str, claim: Claim, inputs: TableInputs) -> Self:
+    def of(cls, contents: Manifest, place: str, claim: Claim, inputs: TableInputs, hidden: Erased) -> Self:
         assert claim.table
         return cls(
             place=place,
@@ -51,6 +53,7 @@ class TableJob(Frozen):
             types=contents.types,
             shards=len(contents.shards),
             partitions=contents.partition_count,
+            hidden=hidden,
         )
 
     @property

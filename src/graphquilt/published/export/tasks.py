@@ -57,7 +57,7 @@ class Written(Frozen):
     bytes: int = 0
     """The size of the file, or that of the whole export from the task that marks it."""
     changed: int = 0
-    """The vectors in a file of an export of changes."""
+    """The vectors in a file of an export of changes, or of one that leaves erased nodes out."""
     is_too_large: bool = False
     claimed: int = 0
     """When the claim was made."""
@@ -111,7 +111,7 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
                 )
             except places.TooLargeError:
                 return Written(is_too_large=True)
-            return Written(bytes=size, changed=file.count_changed(blobs))
+            return Written(bytes=size, changed=0 if file.content == "query" else file.count(blobs))
         case Given(name=name, data=data):
             return Written(bytes=write_file(place, task.claim, name, partial(iter, [data])))
         case "draft":

@@ -14,6 +14,7 @@ from graphquilt.errors import (
     UsageError,
     describe,
 )
+from graphquilt.inputs.erased import Erased
 from graphquilt.published.export.places import OutOfReachError
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.exporting.records import OPEN, ExportRecord, Exports, NotDueError
@@ -103,7 +104,8 @@ def write(
     from graphquilt.runs.exporting.writer import Writer  # It loads the compiler, which is slow.
 
     began = time.monotonic()
-    exported = Writer(ledger, blobs, export, run, perform_all).write(may_claim=may_claim, stamp=stamp)
+    erased = patiently(partial(Erased.read, ledger.catalog))
+    exported = Writer(ledger, blobs, export, run, erased, perform_all).write(may_claim=may_claim, stamp=stamp)
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "progress": None, "seconds": seconds, **exported._asdict()}
 

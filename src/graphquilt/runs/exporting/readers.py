@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
 from graphquilt.home import Home
+from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, TableInputs
 from graphquilt.published.export.stamps import Stamp
@@ -42,12 +43,13 @@ class ReadersWriter(Writer):
         ledger: Ledger,
         blobs: Blobs,
         run: RunRecord,
+        erased: Erased,
         options: ExportOptions,
         perform_all: PerformAll,
         inputs: TableInputs | None = None,
     ) -> None:
         export = ExportRecord.of(run, options, with_run=False).model_copy(update={"inputs": inputs})
-        super().__init__(ledger, blobs, export, run, perform_all)
+        super().__init__(ledger, blobs, export, run, erased, perform_all)
         self._home = home
         self._has_begun = False
         self._is_a_read = False

@@ -20,6 +20,7 @@ from graphquilt.errors import (
     GraphquiltError,
     UnavailableError,
 )
+from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import formats
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import SUCCESS, Claim
@@ -53,7 +54,13 @@ class Writer:
     """One try at one output. It touches the place only by its tasks, so a leader needs no mount."""
 
     def __init__(
-        self, ledger: Ledger, blobs: Blobs, export: ExportRecord, run: RunRecord, perform_all: PerformAll
+        self,
+        ledger: Ledger,
+        blobs: Blobs,
+        export: ExportRecord,
+        run: RunRecord,
+        erased: Erased,
+        perform_all: PerformAll,
     ) -> None:
         assert run.facts and run.manifest, "only a run that has vectors is exported"
         self._ledger = ledger
@@ -63,13 +70,22 @@ class Writer:
         self._perform_all = perform_all
         self._manifest = run.contents
         axes = run.axes_from.digest if run.axes_from else ""
+        self._hidden = erased.since(run.spec.snapshot.erased)
+        lacked, known = since.erased if (since := export.options.changed_since) else ("", erased.digest)
+        self._unseen = erased.until(known).since(lacked) if since else Erased()
+        is_older = self._hidden or known != erased.digest
         self._claim = Claim.of(
             export.options, run_id=run.id, digest=run.facts.digest, forgot=run.forgot, axes=axes
-        ).model_copy(update=run.dates)
+        ).model_copy(update={"erased": erased.digest if is_older else "", **run.dates})
         self._outputs = Outputs(ledger)
         self._key = output_key(secrets.token_hex(8))
         self._output = Output.of(
-            export, digest=run.facts.digest, forgot=run.forgot, writer=children.own_name(), **run.dates
+            export,
+            digest=run.facts.digest,
+            forgot=run.forgot,
+            writer=children.own_name(),
+            erased=known,
+            **run.dates,
         )
         self.is_recorded = not export.options.is_for_suspects
         self.was_late = False
@@ -82,10 +98,10 @@ class Writer:
         claim, inputs, since = self._claim, self._export.inputs, self._export.options.changed_since
         contents = patiently(partial(self._read, self._manifest))
         baseline = patiently(partial(self._read, since.manifest)) if since else None
-        table = TableJob.of(contents, self._output.place, claim, inputs) if inputs else None
+        table = TableJob.of(contents, self._output.place, claim, inputs, self._hidden) if inputs else None
         files: Sequence[formats.File | Given] = [given] if given else []
         if not (table or given):
-            files = formats.list_files(contents, self._run.axes, claim, baseline)
+            files = formats.list_files(contents, self._run.axes, claim, self._hidden, self._unseen, baseline)
         try:
             self._begin()
             if may_claim:
@@ -102,7 +118,7 @@ class Writer:
             raise
         self._make_live()
         vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
-        if baseline or table:
+        if baseline or table or self._hidden:
             vectors = sum(each.changed for each in written)
         return Exported(vectors=vectors, bytes=size, report=written[0].report)
 

@@ -71,6 +71,8 @@ class Claim(Frozen):
     """An export that version 0.4 or an earlier one began is finished without that column."""
     forgot: Annotated[bool, Field(exclude_if=lambda forgot: not forgot)] = False
     """Whether the run was trained from nothing, so that every vector has moved."""
+    erased: str = Field(default="", exclude_if=lambda digest: not digest)
+    """The digest of the list of erased nodes, if that has grown since the run or its baseline was made."""
     date: str | None = None
     window: str | None = None
     newest_edge: str | None = None
@@ -105,7 +107,7 @@ def prepare(options: ExportOptions, run_id: str) -> Claim | None:
     if found := find_claim(place):
         # The run may not have a digest yet. It is compared when the place is claimed.
         wanted = Claim.of(options, run_id=run_id, digest=found.digest, forgot=found.forgot, axes=found.axes)
-        require_same(place, found, wanted)
+        require_same(place, found, wanted.model_copy(update={"erased": found.erased}))
     return found
 
 
@@ -234,6 +236,8 @@ def read_claim(place: Place) -> Claim | None:
 def require_same(place: Place, found: Claim, wanted: Claim) -> None:
     if found.run_id != wanted.run_id:
         raise _taken(place, f"the export of run {found.run_id}")
+    if found.digest == wanted.digest and found.erased != wanted.erased:
+        raise _taken(place, f"an export of run {found.run_id} from before or after an erasure")
     for field in Claim.model_fields:
         if (value := getattr(found, field)) != getattr(wanted, field) and field not in _ADDED_LATER:
             raise _taken(place, f"an export of run {found.run_id} with {field}={value!r}")
