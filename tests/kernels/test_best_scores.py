@@ -16,10 +16,12 @@ def test_the_scores_match_those_of_every_candidate(candidates, asked, dimensions
         unit((rng.normal(size=(n, dimensions)) @ space).astype("f4")) for n in (candidates, asked)
     )
     queries[0] = 0
+    steps = np.abs(queries).max(axis=1, keepdims=True).clip(min=1e-30) / np.float32(63)
+    rounded = np.rint(queries / steps) * steps
     normalise(codes := encode(vectors))
     biases = (rng.normal(size=(3, candidates)) * [[0], [0.01], [1]]).astype("f4")
     askers, rankings = rng.integers(0, [[asked], [3]], (2, 3 * asked), np.int32)
-    scores = (queries @ decode(codes).T)[askers] + biases[rankings]
+    scores = (rounded @ decode(codes).T)[askers] + biases[rankings]
     excluded = [np.append(np.argsort(-row)[: rng.integers(60) : 2], -1).astype("i4") for row in scores]
     for row, some in zip(scores, excluded, strict=True):
         row[some[:-1]] = -np.inf

@@ -41,10 +41,14 @@ def reread(done, **options):
     return run(done.spec.model_copy(update={"cache": None}), done.blobs, **options)
 
 
+def finished(results):
+    return [(each.blobs["embedding"].digest, each.blobs["memory"].digest) for each in results]
+
+
 def rows_gathered(done: Run) -> int:
     with mock.patch.object(Lookup, "_fetch", autospec=True, side_effect=Lookup._fetch) as fetch:
-        results = [done.perform("gather_halo", each) for each in range(PARTITIONS)]
-    assert results == done.results["gather_halo"]
+        results = [done.perform("last_stitch", each) for each in range(PARTITIONS)]
+    assert finished(results) == finished(done.results["last_stitch"])
     return sum(len(call.args[2]) for call in fetch.call_args_list)
 
 
@@ -64,9 +68,10 @@ def test_most_rows_are_not_gathered_again_unless_they_are_lost_or_damaged(third)
 def test_the_kept_rows_of_a_partition_that_has_saved_others_are_not_used(third):
     def save_others(task, *inputs):
         trained = train.function(task, *inputs)
-        codes = np.roll(trained.vectors.read().codes, task.index == 1, axis=0)
+        codes = trained.vectors.read().codes
+        codes[:, 0] ^= np.uint8(task.index == 1)
         return replace(trained, vectors=Lookup.write(task, CoarseVectors(codes)))
 
-    options = {"replace": {"train": save_others}, "until": "gather_halo"}
+    options = {"replace": {"train": save_others}, "until": "last_stitch"}
     kept, calm = run(third.spec, third.blobs, **options), reread(third, **options)
-    assert kept.results["gather_halo"] == calm.results["gather_halo"]
+    assert finished(kept.results["last_stitch"]) == finished(calm.results["last_stitch"])

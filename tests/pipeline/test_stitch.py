@@ -8,7 +8,7 @@ import pytest
 from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.pipeline.common import CoarseVectors
-from graphquilt.pipeline.train.halo import Moved
+from graphquilt.pipeline.train.halo import Halo, Outside
 from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, node_table, write_graph
@@ -55,7 +55,7 @@ def continued(tmp_path_factory):
 
 def moved_to(done, step, partition):
     return read_shuffle(
-        done.blobs, Moved, [result.blobs["moved"] for result in done.results[step]], partition
+        done.blobs, Outside, [result.blobs["moved"] for result in done.results[step]], partition
     )
 
 
@@ -65,9 +65,12 @@ def test_a_continued_night_gathers_every_neighbour_once_and_then_sends_only_rows
             continued.perform(step, 0)
         return sum(len(call.args[2]) for call in fetch.call_args_list)
 
-    assert rows_gathered("stitch-1") == rows_gathered("stitch-2") == rows_gathered("last_stitch") == 0
+    halo = len(continued.output("find_neighbours", 0, "every").rows_here)
+    own = len(continued.output("last_stitch", 0, "memory").shown)
+    assert rows_gathered("stitch-2") == 0
+    assert halo / 2 < rows_gathered("stitch-1") - own + rows_gathered("last_stitch") <= halo
     for step in "stitch-1", "stitch-2":
-        assert 0 < len(moved_to(continued, step, 0).rows.codes) < rows_gathered("gather_halo") / 10
+        assert 0 < len(moved_to(continued, step, 0).rows.codes) < halo / 10
 
 
 def test_every_halo_ends_as_a_copy_of_the_rows_that_are_published_as_shown(continued):
@@ -75,14 +78,12 @@ def test_every_halo_ends_as_a_copy_of_the_rows_that_are_published_as_shown(conti
     shown = [continued.output("last_stitch", each, "memory").shown for each in range(8)]
     for each in range(8):
         neighbours = continued.output("find_neighbours", each, "every")
-        moved = moved_to(continued, "stitch-2", each)
-        progress = continued.output("stitch-2", each, "progress").after(neighbours, moved)
-        rows = np.vstack([shown[each], continued.output("gather_halo", each).codes])
-        for row, code in zip(progress.outside, progress.codes, strict=True):
-            rows[row] = code
+        with mock.patch.object(Halo, "receive", autospec=True, side_effect=Halo.receive) as receive:
+            continued.perform("last_stitch", each)
+        halo = receive.call_args.args[0].so_far()
         owners = np.arange(8).repeat(np.diff(neighbours.bounds))
         theirs = [shown[owner][row] for owner, row in zip(owners, neighbours.rows_there, strict=True)]
-        assert np.array_equal(rows[neighbours.rows_here], theirs)
+        assert np.array_equal(halo.codes[np.argsort(halo.places)], theirs)
 
 
 def test_handing_rows_out_changes_no_bit_of_a_continued_night(continued):

@@ -26,24 +26,25 @@ def map_and_spoil(*arguments, real=mmap.mmap, **options):
 parts = Disk(file.parents[1]).parts()
 mmap.mmap = map_and_spoil
 with contextlib.suppress(OSError):
-    parts.rows(file.parent.name, file.name, 128, np.array([0, 999], np.uint32))
+    parts.rows(file.parent.name, file.name, 128, np.arange(0, 1000, int(sys.argv[3]), np.uint32))
     sys.exit("it gave rows that it could not read")
 """
 """A mapped page that its file no longer has faults just as one that the disk cannot read."""
 
 
+@pytest.mark.parametrize("stride", [999, 20])
 @pytest.mark.parametrize("readable", [0, 4096])
-def test_a_store_outlives_a_lookup_of_rows_that_its_disk_cannot_read(tmp_path, readable):
+def test_a_store_outlives_a_lookup_of_rows_that_its_disk_cannot_read(tmp_path, readable, stride):
     ref = FolderBlobs(tmp_path).put_table("run", np.zeros((1000, 128), np.uint8))
-    store = subprocess.run(
-        [sys.executable, "-c", LOOKUP_ON_A_BAD_SECTOR, tmp_path / ref.space / ref.digest, str(readable)]
-    )
+    arguments = tmp_path / ref.space / ref.digest, str(readable), str(stride)
+    store = subprocess.run([sys.executable, "-c", LOOKUP_ON_A_BAD_SECTOR, *arguments])
     assert store.returncode == 0
 
 
-def test_a_sparse_gather_of_more_rows_than_one_call_takes_gives_them_in_order():
+@pytest.mark.parametrize("rows", [50_000, 5_000_000])
+def test_a_sparse_gather_of_more_rows_than_one_call_takes_gives_them_in_order(rows):
     random = np.random.default_rng(0)
-    table = random.integers(256, size=(50_000, 13), dtype=np.uint8)
+    table = random.integers(256, size=(rows, 13), dtype=np.uint8)
     indices = random.integers(len(table), size=3000, dtype=np.uint32)
     assert parts.take_mapped(table, indices) == table[indices].tobytes()
     with pytest.raises(IndexError):

@@ -1,7 +1,8 @@
 """The k best scores of many short lists, several of which may share a query and differ in their biases.
 
+A query is rounded to seven bits, which turns it by a hundredth, and its products of bytes are then exact.
 A partition has few candidates, so filling a list from nothing would cost `top_k` more than the products do.
-Here a query's rough products are kept, and the best in each of 32 lanes tell how high a list's end must be.
+Here the best in each of 32 lanes tell how high a list's end must be.
 """
 
 from typing import NamedTuple
@@ -11,16 +12,16 @@ import numpy as np
 from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import group
-from graphquilt.kernels.linalg import dot, scratch
+from graphquilt.kernels.linalg import scratch
 from graphquilt.kernels.simd import (
     TILE,
     WIDTH,
     count_ones,
-    fma,
     larger,
     load,
     multiply_bytes_tile,
     reaching,
+    smaller,
     splat,
     store,
 )
@@ -28,6 +29,7 @@ from graphquilt.kernels.top_k import MIDDLE, WORDS, load_tile, lowest_bit, round
 
 _CHUNK = 4096
 """So many candidates stay in the processor's cache while every query meets them."""
+_LANES = 2 * WIDTH
 
 
 class Lists(NamedTuple):
@@ -40,25 +42,36 @@ class Lists(NamedTuple):
 
 
 def best_scores(queries: F32, codes: U8, biases: F32, lists: Lists, k: int) -> F32:
-    """A row for each list, best first. A short one ends in -inf. The codes are of unit vectors."""
-    best = np.full((len(lists.queries), k), -np.inf, np.float32)
+    """Up to 32 for each list, best first. A short row ends in -inf. The codes are of unit vectors."""
+    best = np.full((len(lists.queries), 1 + _LANES), -np.inf, np.float32)
+    best[:, 0] = np.inf
     order, bounds = group(lists.queries, len(queries))
+    left, steps = _rounded(queries)
     for first in range(0, len(codes), _CHUNK):
         some = codes[first : first + _CHUNK]
-        padded = np.full((len(biases), len(some) + -len(some) % TILE[1]), np.nan, np.float32)
-        padded[:, : len(some)] = biases[:, first : first + _CHUNK]
-        _meet(
-            queries, some, padded, order, bounds, lists.rankings, lists.bounds, lists.excluded - first, best
-        )
-    return best
+        padded = scratch(len(biases), len(some) + -len(some) % _LANES)
+        padded[:, : len(some)], padded[:, len(some) :] = biases[:, first : first + _CHUNK], np.nan
+        excluded = lists.excluded - first
+        _meet(left, steps, some, padded, order, bounds, lists.rankings, lists.bounds, excluded, best, k)
+    return best[:, 1 : 1 + k]
+
+
+@kernel("Tuple((f4[:, ::1], f4[::1]))(f4[:, ::1])")
+def _rounded(queries: F32) -> tuple[F32, F32]:
+    """Their bytes, which are followed by a tile of zero vectors, and their steps."""
+    left, steps = scratch(len(queries) + TILE[0], WORDS), np.empty(len(queries), np.float32)
+    left.view(np.uint8)[:] = MIDDLE
+    for i in range(len(queries)):
+        steps[i], _ = round_query(queries, i, left.view(np.uint8))
+    return left, steps
 
 
 @inline
-def _kth_of_lanes(rough: F32, lanes: F32, k: int) -> np.float32:
+def _kth_of_lanes(scores: F32, lanes: F32, k: int) -> np.float32:
     """At least k of the first row's scores are so high."""
     low = high = splat(-np.inf)
-    for j in range(0, rough.shape[1], 2 * WIDTH):
-        low, high = larger(load(rough, 0, j), low), larger(load(rough, 0, j + WIDTH), high)
+    for j in range(0, scores.shape[1], _LANES):
+        low, high = larger(load(scores, 0, j), low), larger(load(scores, 0, j + WIDTH), high)
     store(lanes, 0, 0, low)
     store(lanes, 0, WIDTH, high)
     found = np.float32(-np.inf)
@@ -71,14 +84,22 @@ def _kth_of_lanes(rough: F32, lanes: F32, k: int) -> np.float32:
 @inline
 def _insert(best: F32, at: int, score: np.float32) -> None:
     """Without a branch, since the place could not be foreseen."""
-    for place in range(best.shape[1] - 1, 0, -1):
-        best[at, place] = min(max(best[at, place], score), best[at, place - 1])
-    best[at, 0] = max(best[at, 0], score)
+    for place in (WIDTH, 0):
+        store(
+            best,
+            at,
+            place + 1,
+            smaller(larger(load(best, at, place + 1), splat(score)), load(best, at, place)),
+        )
 
 
-@kernel("void(f4[:, ::1], u1[:, ::1], f4[:, ::1], i4[::1], i8[::1], i4[::1], i8[::1], i4[::1], f4[:, ::1])")
+@kernel(
+    "void(f4[:, ::1], f4[::1], u1[:, ::1], f4[:, ::1], i4[::1], i8[::1], i4[::1], i8[::1], i4[::1],"
+    " f4[:, ::1], i8)"
+)
 def _meet(
-    queries: F32,
+    left: F32,
+    steps: F32,
     codes: U8,
     biases: F32,
     lists: I32,
@@ -87,52 +108,49 @@ def _meet(
     bounds: I64,
     excluded: I32,
     best: F32,
+    k: int,
 ) -> None:
-    integers, words = codes.view(np.int8), codes.view(np.float32)
-    width, k = biases.shape[1], best.shape[1]
+    words, width = codes.view(np.float32), biases.shape[1]
     rows, columns = scratch(TILE[1], WORDS), scratch(width // TILE[1] * WORDS, TILE[1])
-    left, products = scratch(TILE[0], WORDS), scratch(TILE[0], width + WIDTH)
-    excess, scales, rough, lanes = (
+    products, lanes = scratch(TILE[0], width + WIDTH), scratch(1, _LANES)
+    excess, scales, cosines, scores = (
         scratch(1, width),
         scratch(1, width),
         scratch(1, width),
-        scratch(1, 2 * WIDTH),
+        scratch(1, width),
     )
-    steps, margins = np.empty((2, TILE[0]), np.float32)
-    left.view(np.uint8)[:] = MIDDLE
+    hopeful = np.empty((2, width // _LANES + 1), np.int64)
     for j in range(0, width, TILE[1]):
         load_tile(words, j, min(TILE[1], len(codes) - j), rows, columns[j // TILE[1] * WORDS :])
-        multiply_bytes_tile(products[:, j:], left, columns[j // TILE[1] * WORDS :], 0, 0, WORDS)
+        multiply_bytes_tile(products[:, j:], left[len(steps) :], columns[j // TILE[1] * WORDS :], 0, 0, WORDS)
     for j in range(width):
         excess[0, j] = products[0, j]
         scales[0, j] = words[j, WORDS] if j < len(codes) else 0
 
-    for first in range(0, len(queries), TILE[0]):
-        some = queries[first : first + TILE[0]]
-        for i in range(len(some)):
-            steps[i], margins[i] = round_query(some, i, left.view(np.uint8))
-        for j in range(0, width, TILE[1]):
-            multiply_bytes_tile(products[:, j:], left, columns[j // TILE[1] * WORDS :], 0, 0, WORDS)
-        for i in range(len(some)):
-            for at in lists[list_bounds[first + i] : list_bounds[first + i + 1]]:
-                ranking = rankings[at]
-                for j in range(0, width, WIDTH):
-                    factors = load(scales, 0, j) * splat(steps[i])
-                    levels = load(products, i, j) - load(excess, 0, j)
-                    store(rough, 0, j, fma(levels, factors, load(biases, ranking, j)))
-                for row in excluded[bounds[at] : bounds[at + 1]]:
-                    if 0 <= row < width:
-                        rough[0, row] = np.nan
-                bar = best[at, k - 1]
-                if bar == -np.inf:
-                    bar = _kth_of_lanes(rough, lanes, k) - margins[i]
-                least = splat(bar - margins[i])
-                for j in range(0, width, 2 * WIDTH):
-                    hopeful = reaching(load(rough, 0, j), least)
-                    hopeful |= reaching(load(rough, 0, j + WIDTH), least) << WIDTH
-                    while hopeful:
-                        row = j + lowest_bit(hopeful)
-                        hopeful &= hopeful - 1
-                        _insert(
-                            best, at, dot(some, i, integers, row) * words[row, WORDS] + biases[ranking, row]
-                        )
+    for query in range(len(steps)):
+        i = query % TILE[0]
+        for j in range(0, 0 if i else width, TILE[1]):
+            multiply_bytes_tile(products[:, j:], left[query:], columns[j // TILE[1] * WORDS :], 0, 0, WORDS)
+        for j in range(0, width, WIDTH):
+            levels = load(products, i, j) - load(excess, 0, j)
+            store(cosines, 0, j, levels * load(scales, 0, j) * splat(steps[query]))
+        for at in lists[list_bounds[query] : list_bounds[query + 1]]:
+            ranking = rankings[at]
+            for j in range(0, width, WIDTH):
+                store(scores, 0, j, load(cosines, 0, j) + load(biases, ranking, j))
+            for row in excluded[bounds[at] : bounds[at + 1]]:
+                if 0 <= row < width:
+                    scores[0, row] = np.nan
+            least = splat(_kth_of_lanes(scores, lanes, k) if best[at, k] == -np.inf else best[at, k])
+            count = 0
+            for j in range(0, width, _LANES):  # Few have any, and a branch would be mispredicted for each.
+                bits = (
+                    reaching(load(scores, 0, j), least) | reaching(load(scores, 0, j + WIDTH), least) << WIDTH
+                )
+                hopeful[0, count], hopeful[1, count] = j, bits
+                count += bits != 0
+            for each in range(count):
+                bits = hopeful[1, each]
+                while bits:
+                    _insert(best, at, scores[0, hopeful[0, each] + lowest_bit(bits)])
+                    bits &= bits - 1

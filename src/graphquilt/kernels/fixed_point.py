@@ -12,7 +12,6 @@ from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.linalg import CACHE_LINE, dot, empty_vectors, from_cache_line, scratch, set_scaled
 from graphquilt.kernels.quantization import LEVELS_PER_UNIT, WIDTH_8, parts
 from graphquilt.kernels.simd import (
-    TILE,
     WIDTH,
     floor,
     fma,
@@ -169,19 +168,6 @@ def copy_rows(table: I8, rows: I32, source: I8) -> None:
         prefetch_ahead(table, rows, i)
         for k in range(0, DIMENSION // 4, WIDTH):
             store(words, row, k, load(new_words, i, k))
-
-
-@kernel("void(i1[:, ::1], i4[::1], f4[:, ::1])")
-def turn_rows(table: I8, rows: I32, rotation: F32) -> None:
-    vectors, turned = scratch(TILE[0], DIMENSION), scratch(TILE[0], DIMENSION)
-    vectors[:] = 0
-    for first in range(0, len(rows), TILE[0]):
-        some = rows[first : first + TILE[0]]
-        for i, row in enumerate(some):
-            load_row(vectors, i, table, row)
-        linalg.multiply_into(turned, vectors, rotation, TILE[0], DIMENSION, DIMENSION)
-        for i, row in enumerate(some):
-            set_row(table, row, linalg.inverse_length(turned, i), turned, i)
 
 
 @kernel("void(i1[:, ::1], i4[::1], u1[:, ::1])")

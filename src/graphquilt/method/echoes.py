@@ -59,7 +59,8 @@ def scatter_stranded(
     is_apart = _are_dependent(groups, nodes, arcs, lengths, ties)
     is_cut_off = uprooted.copy()
     if len(doubtful := np.flatnonzero(is_apart[own] & forgetting & ~uprooted).astype(np.int32)):
-        rest = np.flatnonzero(~is_apart[groups] & (count_arcs_in(arcs.heads, len(nodes)) > 0))
+        is_tied = count_arcs_in(arcs.heads, len(nodes)) > 0
+        rest = np.flatnonzero(~is_apart[groups] & is_tied & fixed_point.has_vector(model.table))
         codes = fixed_point.as_codes(model.table[rest[:: len(rest) // _SAMPLE_OF_THE_GRAPH + 1]])
         nearest = TopK(model.vectors(doubtful), 1)
         nearest.scan(Targets(codes, np.zeros(len(codes), np.float32), np.arange(len(codes))))

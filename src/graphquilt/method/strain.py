@@ -26,9 +26,10 @@ _ARCS_AHEAD = 64
 
 
 def poses(table: I8, nodes: I64, arcs: Arcs, rows: I32 | None = None) -> I8:
-    """Of these rows, or of all that the arcs are of."""
-    rows = np.arange(arcs.nodes, dtype=np.int32) if rows is None else rows
-    return _poses(table, rows, *arcs, handles.attention(nodes))
+    """Of these sorted rows, or of all that the arcs are of."""
+    if rows is None or len(rows) == arcs.nodes:
+        return _poses(table, np.arange(arcs.nodes, dtype=np.int32), *arcs, handles.attention(nodes))
+    return _poses(table, rows, *arcs.of_nodes(rows), handles.attention(nodes))
 
 
 def strains(now: I8, noted: I8) -> F32:
@@ -42,7 +43,7 @@ def _poses(table: I8, rows: I32, bounds: I64, heads: I32, weights: F32, factors:
     found = np.empty((len(rows), WIDTH), np.int8)
     for i, node in enumerate(rows):
         sums, whole = splat(0), np.float32(1e-30)
-        for arc in range(np.uint64(bounds[node]), np.uint64(bounds[node + 1])):
+        for arc in range(np.uint64(bounds[i]), np.uint64(bounds[i + 1])):
             prefetch(table, heads[min(arc + np.uint64(_ARCS_AHEAD), np.uint64(len(heads) - 1))], 0)
             head = np.uint32(heads[arc])
             weight = weights[arc] * factors[head]

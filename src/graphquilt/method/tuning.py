@@ -108,6 +108,7 @@ LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_no
 sharpened the fine structure, and this one restores the coarse."""
 EARLY_CONTINUED = EARLY_STITCH._replace(epochs=3, learning_rates=(1.8, 1.2))
 """A changed node has far to go, and its settled neighbours are slow to give way."""
+LAST_CONTINUED = LAST_STITCH
 
 # A partition alone.
 
@@ -148,6 +149,8 @@ CONTINUED_STITCHES = 3
 """Its rounds. Most neighbours stand still, and a fourth gains neither recall nor takeovers."""
 QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.0, 1.0), most_nodes=(4e6, 4e6))
 """Of the nodes that are not awake. A growing graph would like a larger step, and a sliding one a smaller."""
+SAMPLE_OF_AN_EARLY_ROUND = 2048
+"""Its few batches draw no more global negatives than this, and each would have to be gathered."""
 SPEED_PER_SHARE_REWIRED = 2
 SPEED_OF_A_QUIET_NODE = 0.17
 """One with last night's edges goes by the share of its partition that has others. At full speed the vectors

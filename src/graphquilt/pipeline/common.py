@@ -97,12 +97,13 @@ class Embedding(Columns):
 @kernel("i4[::1](i4[:, ::1], i4[::1])")
 def _seals(codes: I32, biases: I32) -> I32:
     """The last word of a code is its scale, which is set anew when it is published."""
-    seals = np.empty(len(codes), np.int32)
+    seals, words = np.empty(len(codes), np.int32), codes.view(np.uint32)
+    keys = np.array([mix(1, k) | 1 for k in range(codes.shape[1] - 1)]).astype(np.uint32)
     for row in range(len(codes)):
-        seal = mix(0, biases[row])
-        for word in codes[row, :-1]:
-            seal = mix(seal, word)
-        seals[row] = seal >> 32
+        total = np.uint64(0)
+        for k in range(len(keys)):
+            total += np.uint64(keys[k]) * np.uint64(words[row, k])
+        seals[row] = mix(mix(0, biases[row]), np.int64(total)) >> 32
     return seals
 
 

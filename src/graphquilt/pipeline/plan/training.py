@@ -2,16 +2,16 @@
 
 from typing import NamedTuple
 
-from graphquilt.dataflow import Lookup, Shuffle, every, own, total
+from graphquilt.dataflow import Lookup, Shuffle, total
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
 from graphquilt.pipeline.common import CoarseVectors, Embedding
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.plan.graph import Partitioned
+from graphquilt.pipeline.publish.members import LastNight
 from graphquilt.pipeline.train import continued
 from graphquilt.pipeline.train.alone import train
-from graphquilt.pipeline.train.halo import ask_owners, gather_halo, hand_out
-from graphquilt.pipeline.train.kept_halo import vouch
+from graphquilt.pipeline.train.halo import ask_owners, hand_out, take_in
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals
@@ -41,8 +41,8 @@ def embed(spec: RunSpec, graph: Partitioned, latest: Shuffle[LatestEdges] | None
     )
 
     # Stitch: go on training, now against the neighbours in other partitions too.
-    if spec.continues and memory:
-        finished, proposals = _stitch_changes(spec, graph, trained.vectors, memory, latest)
+    if spec.continues and graph.last_night:
+        finished, proposals = _stitch_changes(spec, graph, trained.vectors, graph.last_night, latest)
     else:
         finished, proposals = _stitch_all(spec, graph, trained.vectors, latest)
     return Embedded(
@@ -74,50 +74,20 @@ def _stitch_changes(
     spec: RunSpec,
     graph: Partitioned,
     saved: Lookup[CoarseVectors],
-    memory: Memory,
+    last_night: LastNight,
     latest: Shuffle[LatestEdges] | None,
 ) -> tuple[Finished, Proposals]:
-    """The halo is gathered once. After that, only the rows that have moved are sent."""
+    """Each row of the halo is gathered once. After that, only the rows that have moved are sent."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
     asked = ask_owners(neighbours)
-    handed = hand_out(vectors=saved, asked=asked) if spec.settings.low_memory else None
-    if spec.keeps_halo and graph.last_night:
-        vouched = every(vouch(own(saved), memory, graph.last_night.steady))
-        halo = gather_halo(neighbours, saved, None, graph.neighbours.last, vouched)
-    else:
-        halo = gather_halo(neighbours, saved, handed, None, ())
-    progress = moved = proposals = None
-    for turn in range(1, tuning.CONTINUED_STITCHES):
-        stitched = continued.stitch(
-            turn=turn,
-            graph=packed.graph,
-            sample=packed.sample,
-            memory=memory,
-            saved=own(saved),
-            halo=halo,
-            progress=progress,
-            moved=moved,
-            neighbours=neighbours,
-            asked=asked,
-            proposals=proposals,
-            night=night,
-            flags=graph.introduced.rewired,
-            outside=graph.neighbours.news,
-        )
-        progress, moved, proposals = stitched.progress, stitched.moved, total(stitched.proposals)
-    assert progress and moved and proposals
-    finished = continued.last_stitch(
-        graph=packed.graph,
-        sample=packed.sample,
-        memory=memory,
-        halo=halo,
-        progress=progress,
-        moved=moved,
-        neighbours=neighbours,
-        proposals=proposals,
-        night=night,
-        flags=graph.introduced.rewired,
-        outside=graph.neighbours.news,
-        latest=latest,
-    )
-    return finished, proposals
+    handed = take_in(hand_out(vectors=saved, asked=asked)) if spec.settings.low_memory else None
+    flags, news = graph.introduced.rewired, graph.neighbours.news
+    given = packed.graph, packed.sample, last_night.memory, saved, handed, neighbours, night, flags, news
+    done = continued.stitch(1, *given, None, None, None, None, asked, last_night.steady)
+    for turn in range(2, tuning.CONTINUED_STITCHES):
+        so_far = done.progress, done.halo, done.moved, total(done.proposals)
+        done = continued.stitch(turn, *given, *so_far, asked, last_night.steady)
+    proposals, last = total(done.proposals), graph.neighbours.last if spec.keeps_halo else None
+    return continued.last_stitch(
+        *given, done.progress, done.halo, done.moved, proposals, last, latest
+    ), proposals

@@ -13,6 +13,7 @@ import numpy as np
 from pydantic import Field
 
 from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
+from graphquilt.kernels import rotations
 from graphquilt.kernels.columns import I32, U8, Mask
 from graphquilt.method import gate
 from graphquilt.pipeline.common import Addresses, Embedding, Rows, look_up
@@ -40,7 +41,7 @@ class Damage(Frozen):
     ) -> Self:
         """Each node is listed at its row of what was `written`."""
         if turn:
-            is_sound = turn.cosines(passed.codes, written, rows, has_edges) > _THE_SAME
+            is_sound = rotations.cosines(passed.codes, written, rows, has_edges, turn.rotation) > _THE_SAME
         else:
             is_sound = (written.view(np.int32).take(rows, axis=0) == passed.codes.view(np.int32)).all(axis=1)
         is_sound &= passed.are_intact()

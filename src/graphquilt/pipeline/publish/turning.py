@@ -9,12 +9,8 @@ from typing import Annotated
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task, step
-from graphquilt.kernels import quantization
-from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Columns, Mask, Width
-from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.fixed_point import prefetch_row
-from graphquilt.kernels.linalg import aligned, dot, inverse_length, multiply_into, scratch, set_scaled
-from graphquilt.kernels.simd import TILE
+from graphquilt.kernels import quantization, rotations
+from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
 from graphquilt.method import procrustes
 from graphquilt.pipeline.common import Addresses, Embedding, by_number
 from graphquilt.pipeline.returning import Returning
@@ -26,47 +22,7 @@ class Turn(Columns):
 
     def apply(self, codes: U8, has_edges: Mask) -> None:
         """A node without edges was not trained, and so has not turned with the others."""
-        _turn(*quantization.parts(codes), np.flatnonzero(has_edges), aligned(self.rotation))
-        quantization.normalise(codes)
-
-    def cosines(self, before: U8, after: U8, rows: I32, has_edges: Mask) -> F32:
-        """That of each vector as it was with the one in its row of `after`, if that is turned back."""
-        back = aligned(self.rotation.T)
-        return _cosines(*quantization.parts(before), *quantization.parts(after), rows, has_edges, back)
-
-
-@kernel("void(i1[:, ::1], f4[:], i8[::1], f4[:, ::1])")
-def _turn(integers: I8, scales: F32, rows: I64, rotation: F32) -> None:
-    vectors, turned = scratch(TILE[0], DIMENSION), scratch(TILE[0], DIMENSION)
-    vectors[:] = 0
-    for first in range(0, len(rows), TILE[0]):
-        some = rows[first : first + TILE[0]]
-        for i, row in enumerate(some):
-            set_scaled(vectors, i, scales[row], integers, row)
-        multiply_into(turned, vectors, rotation, TILE[0], DIMENSION, DIMENSION)
-        for i, row in enumerate(some):
-            scales[row] = quantization.encode_row(integers, row, turned, i)
-
-
-@kernel("f4[::1](i1[:, ::1], f4[:], i1[:, ::1], f4[:], i4[::1], b1[::1], f4[:, ::1])")
-def _cosines(
-    before: I8, its_scales: F32, after: I8, scales: F32, rows: I32, is_turned: Mask, back: F32
-) -> F32:
-    vectors, turned = scratch(TILE[0], DIMENSION), scratch(TILE[0], DIMENSION)
-    vectors[:] = 0
-    cosines = np.empty(len(rows), np.float32)
-    for first in range(0, len(rows), TILE[0]):
-        some = rows[first : first + TILE[0]]
-        for i, row in enumerate(some):
-            prefetch_row(after, rows[min(first + i + 2 * TILE[0], len(rows) - 1)])
-            set_scaled(vectors, i, scales[row], after, row)
-        multiply_into(turned, vectors, back, TILE[0], DIMENSION, DIMENSION)
-        for i in range(len(some)):
-            its = turned if is_turned[first + i] else vectors
-            cosines[first + i] = (
-                dot(its, i, before, first + i) * its_scales[first + i] * inverse_length(its, i)
-            )
-    return cosines
+        rotations.turn_codes(codes, has_edges, self.rotation)
 
 
 @step("publish", per="run")

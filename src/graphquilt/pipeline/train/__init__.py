@@ -4,7 +4,6 @@ alone      trains one partition, rotates it onto the frame, and saves it
 attempts   retrains or re-cuts a partition that fails the gate
 memory     keeps what training needs of each node from night to night
 halo       fetches the vectors of the neighbours in other partitions
-kept_halo  spares most of that on the next night
 stitch     trains against those too
 continued  does that on a continued night, and hard only where the graph has changed
 proposals  agrees on the temperature of the next round

@@ -1,14 +1,14 @@
 """The stitch of a continued night, which trains hard only where the graph has changed.
 
-A node is *awake* if it has changed or is forgetting, or once its strain is too great. Those are trained in
-every round. In the last, every other node gets one epoch too, and every node is judged.
+A node is *awake* if it has changed or is forgetting, or once its strain is too great. The early rounds are
+for the first two kinds. They have few of the arcs, so those rounds fetch and unpack little of the halo. The
+last has all of it. It trains the strained nodes too, gives every other one epoch, and judges them all.
 
 The neighbours of a node that is forgetting are *bystanders*. They were drawn to its old vector, and would
 hand it back. So they are trained anew in the second round, and it then starts among them again. That was
 for its sake alone, and would let a group of them wander, so afterwards they go back to where they were.
 """
 
-from dataclasses import replace
 from typing import Annotated, Self
 
 import numpy as np
@@ -16,62 +16,47 @@ import numpy as np
 from graphquilt.dataflow import Cached, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.dataflow.transport import leave_spare
 from graphquilt.kernels import fixed_point
-from graphquilt.kernels.columns import I8, I32, I64, U8, Columns, Mask, Width
+from graphquilt.kernels.columns import F32, I8, I32, U8, Columns, Mask, Width
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import echoes, handles, stitching, strain, training, tuning
+from graphquilt.method import echoes, stitching, strain, temperature, training, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, Objective
-from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
+from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, Steady
 from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.pack.neighbours import Neighbours
+from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours
 from graphquilt.pipeline.pack.subgraphs import NodeSample
-from graphquilt.pipeline.train.halo import Moved, model_of, rows_of, send
-from graphquilt.pipeline.train.kept_halo import KeptHalo
+from graphquilt.pipeline.train.halo import Halo, KeptHalo, Outside, send
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory, have_left
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
-from graphquilt.pipeline.train.stitch import Attempt, Finished, early_round, last_round
+from graphquilt.pipeline.train.stitch import FEWEST_JUDGED, Attempt, Finished, early_round, last_round
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef
 
 
 class Progress(Columns):
-    """All that the rounds so far have changed in a partition."""
+    """The own rows that the rounds so far have trained."""
 
     rows: I32
     awake: Mask
     vectors: Annotated[U8, Width(DIMENSION)]
     shown: Codes4
-    """These four are of the own rows that have been trained."""
-    outside: I32
-    codes: Codes4
-    """The rows of the halo that others have sent, in the order in which they came."""
 
     @classmethod
     def of(cls, memory: Memory, saved: CoarseVectors) -> Self:
         """Before the first round. The rows that were trained alone are awake."""
         rows = np.flatnonzero(_differ(saved.codes, memory.shown)).astype(np.int32)
         codes = saved.codes[rows]
-        return cls(
-            rows,
-            np.ones(len(rows), np.bool_),
-            fixed_point.from_coarse(codes).view(np.uint8),
-            codes,
-            rows[:0],
-            codes[:0],
-        )
-
-    def after(self, neighbours: Neighbours, moved: Shuffle[Moved]) -> Self:
-        outside = np.append(self.outside, rows_of(neighbours, moved))
-        return replace(self, outside=outside, codes=np.vstack([self.codes, moved.rows.codes]))
+        return cls(rows, np.ones(len(rows), np.bool_), fixed_point.from_coarse(codes).view(np.uint8), codes)
 
 
 class Stitched(Outputs):
     progress: Progress
-    moved: Shuffle[Moved]
+    halo: Outside
+    moved: Shuffle[Outside]
     proposals: Proposals
 
 
@@ -85,7 +70,7 @@ class _Round:
         graph: Graph,
         sample: NodeSample,
         memory: Memory,
-        halo: CoarseVectors,
+        halo: Halo,
         progress: Progress,
         proposals: Proposals | None,
         night: Night,
@@ -93,37 +78,61 @@ class _Round:
         outside: News,
     ) -> None:
         self._task, self._turn, self._night = task, turn, night
-        self._graph, self._memory, self._flags = graph, memory, flags
+        self._graph, self._memory, self._flags, self._halo = graph, memory, flags, halo
         self._is_last = turn == tuning.CONTINUED_STITCHES
         self._changed = np.append(flags.changed, outside.changed)
+        self._lengths = np.append(graph.lengths, outside.lengths)
         self._bystanders = _tied_to(graph.arcs, np.append(flags.forgetting, outside.forgetting))
-        temperature = agreed_temperature(night, proposals)
-        population = sample.population(graph)
-        self.objective = Objective(
-            graph.handles, graph.arcs, population, temperature, agreed_trust(proposals)
-        )
+        agreed, population = agreed_temperature(night, proposals), sample.population(graph)
+        if not self._is_last:
+            population = population.thinned(graph.handles, tuning.SAMPLE_OF_AN_EARLY_ROUND)
+        self.objective = Objective(graph.handles, graph.arcs, population, agreed, agreed_trust(proposals))
         """With the arcs as they are packed."""
 
-        self.model = model_of(graph, halo)
-        table = self.model.table
-        table[: graph.arcs.nodes] = memory.table
-        fixed_point.copy_rows(table, progress.rows, progress.vectors.view(np.int8))
-        fixed_point.set_from_coarse(table, progress.outside, progress.codes)
-
-        self.awake = flags.changed | flags.forgetting | (temperature != night.first_temperature)
+        self.model = Model.on(halo.table, movable=graph.arcs.nodes)
+        halo.table[: graph.arcs.nodes] = memory.table
+        fixed_point.copy_rows(halo.table, progress.rows, progress.vectors.view(np.int8))
+        self.awake = flags.changed | flags.forgetting | (agreed != night.first_temperature)
         self.awake[progress.rows] |= progress.awake
-        if flags.forgetting.any():
-            self.awake |= self._forget(np.append(graph.lengths, outside.lengths))
-        poses = strain.poses(table, graph.handles, graph.arcs)
-        self._strains = strains = strain.strains(poses, memory.poses.view(np.int8))
-        if self._is_last:
-            self._restarting = flags.forgetting & ~flags.changed
-        else:
-            bearable = np.where(self._bystanders, tuning.STRAIN_OF_FULL_SPEED, tuning.STRAIN_THAT_WAKES)
-            self.awake |= (strains > bearable) & (graph.lengths > 0)
-            is_lost = flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
-            self._restarting = is_lost if turn == 1 else self._bystanders & ~flags.changed
+        self._restarting = self._wake_last() if self._is_last else self._wake_early()
         self.model.log_z[:] = memory.log_z * ~self.awake
+
+    def _wake_early(self) -> Mask:
+        """Gather what the round needs, and return the nodes that start among their neighbours."""
+        arcs, flags = self._graph.arcs, self._flags
+        is_unposed = self._memory.poses.view(np.int8)[:, 0] == strain.UNKNOWN
+        rows = np.flatnonzero(self.awake | self._bystanders | is_unposed).astype(np.int32)
+        judges = arcs.heads[: arcs.bounds[min(FEWEST_JUDGED, arcs.nodes)]]
+        probes = arcs.heads[temperature.probed(arcs)]
+        self._halo.gather(arcs.of_nodes(rows).heads, self.objective.population.rows, judges, probes)
+        if flags.forgetting.any():
+            self.awake |= self._forget()
+            if self._halo.gather(arcs.of_tails(self.awake).heads):  # Echoes may be among those.
+                self._forget()
+        strains = np.zeros(arcs.nodes, np.float32)
+        strains[rows] = self._strains_of(rows)
+        self.awake |= (strains > tuning.STRAIN_OF_FULL_SPEED) & (self._graph.lengths > 0)
+        if self._turn > 1:
+            return self._bystanders & ~flags.changed
+        return flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
+
+    def _wake_last(self) -> Mask:
+        self._halo.gather()
+        flags, table = self._flags, self.model.table
+        if flags.forgetting.any():
+            self.awake |= self._forget()
+        returning = np.flatnonzero(self._bystanders & ~self.awake)
+        trained = table[returning]
+        table[returning] = self._memory.table[returning]  # Their new starts are to strain nobody.
+        self._strains = self._strains_of(np.arange(len(self.awake), dtype=np.int32))
+        self._strains *= ~(self.awake | self._bystanders) & (self._graph.lengths > 0)
+        table[returning] = trained
+        self.awake |= self._strains > tuning.STRAIN_THAT_WAKES
+        return flags.forgetting & ~flags.changed | (self._strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
+
+    def _strains_of(self, rows: I32) -> F32:
+        poses = strain.poses(self.model.table, self._graph.handles, self._graph.arcs, rows)
+        return strain.strains(poses, self._memory.poses.view(np.int8).take(rows, axis=0))
 
     @property
     def trained(self) -> Mask:
@@ -133,13 +142,14 @@ class _Round:
         turn, is_last, threads = self._turn, self._is_last, self._task.threads
         if attempt.effort > 1:  # The others may be what is wrong.
             self.awake[:] = True
+            self._halo.gather()
         seed = derive(self._task.spec.settings.seed, attempt.seed, turn, self._task.index, self._night.number)
         favour = tuning.WEIGHTS_BETWEEN_CHANGED_NODES[is_last]
         objective = stitching.favouring(self.objective, self.trained, self._changed, favour)
         moving = self.trained & stitching.moving_rows(objective, turn, self._flags.changed)
         if not attempt.recut:
             stitching.blend(model, objective, moving & self._restarting)
-        phase = tuning.LAST_STITCH if is_last else tuning.EARLY_CONTINUED
+        phase = tuning.LAST_CONTINUED if is_last else tuning.EARLY_CONTINUED
         with stitching.meeting_halfway(model, objective, turn, moving, self._changed if turn > 1 else None):
             attempt.train(model, objective, phase, moving, seed, threads)
         if is_last:
@@ -152,15 +162,14 @@ class _Round:
         share = np.float32(rewired.sum() / max(np.count_nonzero(self._graph.lengths), 1))
         strained = self._strains / np.float32(tuning.STRAIN_OF_FULL_SPEED)
         speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + strained
-        # A bystander's strain is that of a new start, which has just been taken back.
         speeds = (rewired + speeds * ~self._bystanders).clip(tuning.SPEED_OF_A_QUIET_NODE, 1) * is_quiet
-        nodes, arcs, population, temperature, trust = self.objective
-        objective = Objective.of(nodes, arcs, population, temperature, trust=trust)
+        nodes, arcs, population, agreed, trust = self.objective
+        objective = Objective.of(nodes, arcs, population, agreed, trust=trust)
         training.train(model, objective, tuning.QUIET, speeds, seed, self._task.threads)
 
-    def _forget(self, lengths: I64) -> Mask:
+    def _forget(self) -> Mask:
         """Returns the own rows that this has moved."""
-        model, graph, flags = self.model, self._graph, self._flags
+        model, graph, flags, lengths = self.model, self._graph, self._flags, self._lengths
         before = model.table[: graph.arcs.nodes].copy()
         if not self._is_last:
             echoes.silence(model, graph.handles, graph.arcs, lengths, flags.forgetting)
@@ -195,18 +204,26 @@ def stitch(
     sample: NodeSample,
     memory: Memory,
     saved: Lookup[CoarseVectors],
-    halo: CoarseVectors,
-    progress: Progress | None,
-    moved: Shuffle[Moved] | None,
+    handed: CoarseVectors | None,
     neighbours: Neighbours,
-    asked: Shuffle[Rows],
-    proposals: Proposals | None,
     night: Night,
     flags: Shuffle[Rewired],
     outside: News,
+    progress: Progress | None,
+    earlier: Outside | None,
+    moved: Shuffle[Outside] | None,
+    proposals: Proposals | None,
+    asked: Shuffle[Rows],
+    steady: Steady,
 ) -> Stitched | Refused:
     """Do an early round, and send the rows that have left what they showed."""
-    progress = progress.after(neighbours, moved) if progress and moved else Progress.of(memory, saved.read())
+    halo = Halo(fixed_point.empty_table(len(graph.handles)), neighbours, saved, handed)
+    is_belied = np.zeros(graph.arcs.nodes, np.bool_)
+    if progress and earlier and moved:
+        halo.receive(moved, earlier)
+    else:
+        progress = Progress.of(memory, saved.part(task.index).read())
+        is_belied[progress.rows] = steady.are_steady[progress.rows]  # Kept halos have last night's rows.
     this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags.rows, outside)
     codes = early_round(task, turn, graph, this.model, this.train, judged=this.trained)
     if isinstance(codes, Refused):
@@ -218,10 +235,9 @@ def stitch(
     is_sent[rows] |= have_left(vectors, shown[rows], least)
     shown[is_sent] = codes[is_sent]
     return Stitched(
-        progress=replace(
-            progress, rows=rows, awake=this.awake[rows], vectors=vectors.view(np.uint8), shown=shown[rows]
-        ),
-        moved=send(asked, is_sent, shown),
+        progress=Progress(rows, this.awake[rows], vectors.view(np.uint8), shown[rows]),
+        halo=halo.so_far(),
+        moved=send(asked, is_sent | is_belied, shown),
         proposals=Proposals.of(this.model, this.objective),
     )
 
@@ -236,18 +252,25 @@ def last_stitch(
     graph: Graph,
     sample: NodeSample,
     memory: Memory,
-    halo: CoarseVectors,
-    progress: Progress,
-    moved: Shuffle[Moved],
+    saved: Lookup[CoarseVectors],
+    handed: CoarseVectors | None,
     neighbours: Neighbours,
-    proposals: Proposals,
     night: Night,
     flags: Shuffle[Rewired],
     outside: News,
+    progress: Progress,
+    earlier: Outside,
+    moved: Shuffle[Outside],
+    proposals: Proposals,
+    last: LastNumbers | None,
     latest: Shuffle[LatestEdges] | None,
 ) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
-    progress = progress.after(neighbours, moved)
+    halo = Halo(fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed)
+    halo.receive(moved, earlier)
+    if last and (of_last_night := KeptHalo.read(task)):
+        halo.recall(of_last_night, last)
+        del of_last_night
     turn = tuning.CONTINUED_STITCHES
     this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags.rows, outside)
     embedding = last_round(task, turn, graph, this.model, this.train, this.objective.trust)
@@ -257,8 +280,5 @@ def last_stitch(
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
     leanings = OwnLeanings.in_round(task, latest, graph, neighbours, this.model.table)
-    kept = None
-    if task.spec.keeps_halo:
-        halo.codes[progress.outside - graph.arcs.nodes] = progress.codes
-        kept = leave_spare(task, KeptHalo(halo.codes, handles.numbers(graph.handles[graph.arcs.nodes :])))
+    kept = leave_spare(task, halo.to_keep(graph)) if last else None
     return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), leanings, kept)

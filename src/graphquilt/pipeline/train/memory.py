@@ -9,9 +9,8 @@ from typing import Annotated, Self
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task
-from graphquilt.kernels import fixed_point, quantization
+from graphquilt.kernels import fixed_point, quantization, rotations
 from graphquilt.kernels.columns import F32, I8, I32, U8, Columns, Mask, Width, schema
-from graphquilt.kernels.linalg import aligned
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import strain, tuning
 from graphquilt.method.model import Model
@@ -75,8 +74,7 @@ class Memory(Columns):
         """In this order, and turned as the published vectors were. Shown rows follow when they lag."""
         memory = self.take(order)
         if rotation is not None:
-            turned = np.flatnonzero(has_edges[order]).astype(np.int32)
-            fixed_point.turn_rows(memory.table, turned, aligned(rotation))
+            rotations.turn_table(memory.table, has_edges[order], rotation)
             if not task.spec.continues:  # That turn is large, and too little of a pose is kept to turn it.
                 memory.poses.view(np.int8)[:] = strain.UNKNOWN
         [part] = Lookup.write(task, memory).parts

@@ -64,7 +64,7 @@ _OF_A_WRECKED_NODE = 1.0
 """The least error of a last round that has one."""
 _WORST_ERROR = 100.0
 """Stands for one that is not finite, which no receipt could hold."""
-_FEWEST_JUDGED = 64
+FEWEST_JUDGED = 64
 """If fewer nodes are trained, others make up the number, so that one odd node cannot fail the round."""
 
 
@@ -154,8 +154,8 @@ def early_round(
 ) -> U8 | Refused:
     """Train the model, and return the four-bit codes of the own rows. `judged` has those to be trained."""
     rows = np.flatnonzero(judged)
-    if len(rows) < _FEWEST_JUDGED:
-        rows = np.append(rows, np.flatnonzero(~judged)[: _FEWEST_JUDGED - len(rows)])
+    if len(rows) < FEWEST_JUDGED:
+        rows = np.append(rows, np.flatnonzero(~judged)[: FEWEST_JUDGED - len(rows)])
 
     def finish() -> U8:
         return fixed_point.as_coarse(model.table[: graph.arcs.nodes])

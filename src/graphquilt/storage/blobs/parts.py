@@ -42,6 +42,15 @@ _ROWS_PER_CALL: Final = os.sysconf("SC_IOV_MAX")
 _pwritev: Final = ctypes.CDLL(None, use_errno=True).pwritev
 _pwritev.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_int, ctypes.c_int64
 _pwritev.restype = ctypes.c_ssize_t
+_madvise: Final = ctypes.CDLL(None).madvise
+_madvise.argtypes = ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+_POPULATE_READ: Final = 22
+"""Linux knows it since 5.14."""
+
+
+def _are_close(rows: int, within_bytes: int) -> bool:
+    """To bring in four pages takes about as long as the kernel needs to copy one row."""
+    return within_bytes < 4 * mmap.PAGESIZE * rows
 
 
 @dataclass(slots=True)
@@ -107,7 +116,7 @@ class PartReader:
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
                 return table.take(indices - first, axis=0).data.cast("B")
-            if len(indices) <= self._few_rows:
+            if len(indices) <= self._few_rows and not _are_close(len(indices) - _FEWER_ROWS, span * width):
                 file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
                 rows = b"".join(
                     [os.pread(file, stride, HEADER.size + stride * at) for at in indices.tolist()]
@@ -192,6 +201,11 @@ def take_mapped(table: NDArray[np.uint8], indices: NDArray[np.uint32]) -> memory
     count, stride = table.shape
     if indices.max() >= count:
         raise IndexError(f"the table has only {count} rows")
+    # Our own copy is five times as fast, and is safe once the kernel has brought in every page.
+    first = (table.ctypes.data + stride * int(indices.min())) & -mmap.PAGESIZE
+    size = table.ctypes.data + stride * (int(indices.max()) + 1) - first
+    if _are_close(len(indices), size) and not _madvise(first, size, _POPULATE_READ):
+        return table.take(indices, axis=0).reshape(-1).data
     spans = np.full((len(indices), 2), stride, np.int64)  # C's `struct iovec`: an address and a length.
     spans[:, 0] = table.ctypes.data + spans[:, 1] * indices
     rows = np.empty(len(indices) * stride, np.uint8).data
