@@ -103,7 +103,7 @@ def _seals(codes: I32, biases: I32) -> I32:
         total = np.uint64(0)
         for k in range(len(keys)):
             total += np.uint64(keys[k]) * np.uint64(words[row, k])
-        seals[row] = mix(mix(0, biases[row]), np.int64(total)) >> 32
+        seals[row] = mix(mix(0, biases[row]), total) >> 32  # type: ignore[arg-type]
     return seals
 
 

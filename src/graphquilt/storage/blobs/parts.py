@@ -191,7 +191,7 @@ def map_table_once(path: str, width: int, _version: tuple[int, int], *, huge: bo
 
 
 def take_mapped(table: NDArray[np.uint8], indices: NDArray[np.uint32]) -> memoryview:
-    """Copies rows out of a mapped file without touching its pages.
+    """Copies rows out of a mapped file without touching a page that may be unreadable.
 
     If we touched a page that the disk cannot read, SIGBUS would end the process. The kernel gets only
     an error. So it does the copying, as a write to a file in memory.
