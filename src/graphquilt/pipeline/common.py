@@ -10,7 +10,7 @@ from typing import Annotated, TypeVar
 
 import numpy as np
 
-from graphquilt.dataflow import Facts, Lookup
+from graphquilt.dataflow import Facts, Lookup, Shuffle
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
@@ -136,6 +136,13 @@ class ShardSize(Facts):
     nodes: int
     landmarks: int
     without_edges: int = 0
+
+
+def with_own(sent: Shuffle[T] | None, own: T | None) -> T | None:
+    """What a partition has for itself on a kept cut is no part of the shuffle, and needs no second copy."""
+    if sent is None or own is None:
+        return sent.rows if sent else None
+    return type(own).concatenated([own, sent.rows])
 
 
 def count_nodes_with_edges(sizes: Sequence[ShardSize]) -> int:

@@ -19,12 +19,15 @@ class Returning(Columns):
 
 
 class Whereabouts(Columns):
-    """What a partition needs to read its members' last vectors. It travels with their arcs: see `History`."""
+    """What a partition must know of its members' last night. It travels with their arcs: see `History`."""
 
     shards: I32
     tables: I32
     rows: I32
     changed: Mask
+    rewired: Mask
+    forgetting: Mask
+    uprooted: Mask
     settled: Mask
     types: I32
     returning: Mask
@@ -32,15 +35,11 @@ class Whereabouts(Columns):
 
     @classmethod
     def of_shard(cls, shard: int, history: History, types: I32, has_edges: Mask) -> "Whereabouts":
-        returning = can_drift(history, has_edges)
+        known = {
+            name: column for name, column in vars(history).items() if name in Whereabouts.__annotations__
+        }
         return cls(
-            np.full_like(types, shard),
-            history.tables,
-            history.rows,
-            history.changed,
-            history.settled,
-            types,
-            returning,
+            **known, shards=np.full_like(types, shard), types=types, returning=can_drift(history, has_edges)
         )
 
 

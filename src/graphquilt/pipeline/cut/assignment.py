@@ -79,21 +79,3 @@ def send(
         weights=arcs.weights,
     )
     return Assigned(Shuffle(members, bounds), Owners(owners))
-
-
-class Rewired(Columns):
-    """For each member, as in `History`."""
-
-    changed: Mask
-    rewired: Mask
-    forgetting: Mask
-    uprooted: Mask
-
-
-class News(Columns):
-    """What a partition learns of its neighbours in others. The flags are as in `History`."""
-
-    changed: Mask
-    forgetting: Mask
-    lengths: I64
-    """How many arcs each has. Only a continued run needs them."""

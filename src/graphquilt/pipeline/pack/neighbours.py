@@ -3,10 +3,9 @@
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns
-from graphquilt.kernels.grouping import group
+from graphquilt.kernels.columns import I32, I64, Columns, Mask
+from graphquilt.kernels.grouping import group, inverse
 from graphquilt.pipeline.common import Addresses, Rows
-from graphquilt.pipeline.cut.assignment import News
 from graphquilt.pipeline.layout import layout
 
 
@@ -23,6 +22,20 @@ class LastNumbers(Columns):
     """Last night's, of the `Neighbours` that are `Steady`. The others have a negative one."""
 
 
+class News(Columns):
+    """What a partition learns of its neighbours in others. The flags are as in `History`."""
+
+    changed: Mask
+    forgetting: Mask
+    lengths: I64
+    """How many arcs each has. Only a continued run needs them."""
+
+
+class Answers(Addresses, News):
+    last_ranks: I32
+    """As in `LastNumbers`."""
+
+
 class Found(Outputs):
     every: Neighbours
     last: LastNumbers
@@ -31,9 +44,7 @@ class Found(Outputs):
 
 
 @step("pack", per="partition", stashed=True)
-def find_neighbours(
-    task: Task, enquired: Rows, answers: Shuffle[Addresses], news: Shuffle[News], last_ranks: Shuffle[Rows]
-) -> Found:
+def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Answers]) -> Found:
     """Group the partition's outside neighbours by owner.
 
     Both the answers and an owner's rows are in order of shard and rank, so each owner's table is later read
@@ -42,10 +53,8 @@ def find_neighbours(
     outside = answers.rows
     order, bounds = group(outside.partitions, layout(task.spec).partitions)
     every = Neighbours(bounds=bounds, rows_there=outside.rows[order], rows_here=enquired.rows[order])
-    last = np.empty(0, np.int64)
-    if task.spec.keeps_halo:
-        shards = np.arange(len(last_ranks.bounds) - 1)
-        last = (last_ranks.rows.rows * np.int64(len(shards)) + shards.repeat(np.diff(last_ranks.bounds)))[
-            order
-        ]
-    return Found(every, LastNumbers(last), news.rows.take(np.argsort(enquired.rows)))
+    shards = np.arange(len(answers.bounds) - 1).repeat(np.diff(answers.bounds) * task.spec.keeps_halo)
+    last = outside.last_ranks[: len(shards)] * np.int64(len(answers.bounds) - 1) + shards
+    news = News(outside.changed, outside.forgetting, outside.lengths)
+    by_row = inverse(enquired.rows - (enquired.rows.min() if len(order) else 0))
+    return Found(every, LastNumbers(last[order[: len(last)]]), news.take(by_row))

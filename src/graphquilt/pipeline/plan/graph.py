@@ -85,7 +85,7 @@ def partition(spec: RunSpec) -> Partitioned:
     introduced = introduce(
         packed.enquiries, numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks, steady
     )
-    neighbours = find_neighbours(packed.enquired, introduced.answers, introduced.news, introduced.last_ranks)
+    neighbours = find_neighbours(packed.enquired, introduced.answers)
     return Partitioned(
         listed,
         numbered,

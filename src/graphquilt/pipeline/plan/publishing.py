@@ -39,6 +39,7 @@ def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
         keys=graph.introduced.keys,
         held_out=chosen.held_out,
         dated=aside.dated if has_times else None,
+        own_dated=aside.own_dated if spec.keeps_cut else None,
         known=aside.known,
         ties=aside.ties,
         addresses=graph.introduced.addresses,

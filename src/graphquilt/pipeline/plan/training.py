@@ -81,13 +81,14 @@ def _stitch_changes(
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
     asked = ask_owners(neighbours)
     handed = take_in(hand_out(vectors=saved, asked=asked)) if spec.settings.low_memory else None
-    flags, news = graph.introduced.rewired, graph.neighbours.news
+    flags, news = packed.whereabouts, graph.neighbours.news
     given = packed.graph, packed.sample, last_night.memory, saved, handed, neighbours, night, flags, news
     done = continued.stitch(1, *given, None, None, None, None, asked, last_night.steady)
     for turn in range(2, tuning.CONTINUED_STITCHES):
         so_far = done.progress, done.halo, done.moved, total(done.proposals)
         done = continued.stitch(turn, *given, *so_far, asked, last_night.steady)
     proposals, last = total(done.proposals), graph.neighbours.last if spec.keeps_halo else None
+    own_latest = graph.aside.own_latest if spec.keeps_cut else None
     return continued.last_stitch(
-        *given, done.progress, done.halo, done.moved, proposals, last, latest
+        *given, done.progress, done.halo, done.moved, proposals, last, latest, own_latest
     ), proposals

@@ -18,7 +18,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE, ByHalfLife
-from graphquilt.pipeline.common import Addresses
+from graphquilt.pipeline.common import Addresses, with_own
 from graphquilt.pipeline.index.holdout import TestEdges
 from graphquilt.pipeline.index.labels import MOST_TYPES, Labels
 from graphquilt.pipeline.publish.edges import DatedEdges, Known, Ties
@@ -162,13 +162,14 @@ def describe_ends(
     keys: Shuffle[Keys],
     held_out: TestEdges,
     dated: Shuffle[DatedEdges] | None,
+    own_dated: DatedEdges | None,
     known: Shuffle[Known],
     ties: Shuffle[Ties],
     addresses: Lookup[Addresses],
     labels: Labels,
 ) -> Described:
     """Describe the ends that this partition owns, and its nodes that the targets compete with."""
-    record = _Record(members.rows, held_out, dated.rows if dated else None, labels.period.cutoff)
+    record = _Record(members.rows, held_out, with_own(dated, own_dated), labels.period.cutoff)
     found = Ends.empty(), Totals.empty(), Entrants.empty()
     if len(edges.sources):
         found = _describe(task, edges, record, known.rows, labels)

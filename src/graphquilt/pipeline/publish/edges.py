@@ -1,6 +1,8 @@
 """All that publishing needs of the raw arcs. Each holder works it out, and sends it to the tails' owners."""
 
-from typing import NamedTuple, TypeVar
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeVar
 
 import numpy as np
 
@@ -60,18 +62,30 @@ class SetAside(Outputs):
     ties: Shuffle[Ties]
     dated: Shuffle[DatedEdges]
     latest: Shuffle[LatestEdges]
+    own_dated: DatedEdges
+    own_latest: LatestEdges
+    """If the holder is a partition, the two shuffles lack these."""
     latest_before: LatestEdges
     """Those of the drawn sources, as of the cutoff."""
     past_of_volunteers: Past
     latest_of_volunteers: LatestEdges
 
 
-class _Holder(NamedTuple):
+@dataclass(frozen=True)
+class _Holder:
     task: Task
     nodes: HeldNodes
     raw: RawArcs
     owners: Owners
     labels: Labels
+
+    @cached_property
+    def numbers(self) -> I64:
+        return handles.numbers(self.nodes.handles)
+
+    @cached_property
+    def are_loose(self) -> Mask:
+        return self.nodes.marked.has(Mark.LOOSE)
 
     def send(self, rows: T, arcs: I32 | I64) -> Shuffle[T]:
         """Each row goes to the owner of its arc's tail."""
@@ -80,8 +94,7 @@ class _Holder(NamedTuple):
 
     def tests(self, sampled: I64, newest: I64) -> TestEdges:
         arcs = np.append(sampled, newest)
-        ends = self.raw.tails_of(arcs), self.raw.heads[arcs]
-        sources, targets = (handles.numbers(self.nodes.handles[rows]) for rows in ends)
+        sources, targets = self.numbers[self.raw.tails_of(arcs)], self.numbers[self.raw.heads[arcs]]
         edges = Edges(sources, self.raw.kinds[arcs] >> 1, targets)
         period = self.labels.period
         return TestEdges(
@@ -102,11 +115,11 @@ class _Holder(NamedTuple):
         partitions = np.arange(layout(self.task.spec).partitions + 1, dtype=np.int32)
         return Shuffle(rows, take(self.owners.partitions, tails).searchsorted(partitions))
 
-    def dated(self, ages: I32) -> Shuffle[DatedEdges]:
+    def dated(self, chosen: Mask, ages: I32) -> Shuffle[DatedEdges]:
         raw, cutoff = self.raw, self.labels.period.cutoff
-        tails = self.by_owner(raw.lengths > 0)
+        tails = self.by_owner(chosen)
         tails, relations, sums = recency.add_up(tails, raw.bounds, raw.kinds, ages, raw.repeats, cutoff)
-        numbers = take(handles.numbers(self.nodes.own), tails)
+        numbers = take(self.numbers, tails)
         return self.send_in_order(DatedEdges(**vars(sums), numbers=numbers, relations=relations), tails)
 
     def latest(self, chosen: Mask, ages: I32, cutoff: int) -> Shuffle[LatestEdges]:
@@ -117,14 +130,13 @@ class _Holder(NamedTuple):
         tails = tails.repeat(np.diff(bounds))
         heads = take(raw.heads, arcs)
         # A loose node will be placed among its neighbours, and nearly always has no other.
-        heads = np.where(take(self.nodes.marked.has(Mark.LOOSE), heads), tails, heads)
-        numbers = handles.numbers(self.nodes.handles)
-        edges = LatestEdges(take(numbers, tails), take(ages, arcs), take(numbers, heads))
+        heads = np.where(take(self.are_loose, heads), tails, heads)
+        edges = LatestEdges(take(self.numbers, tails), take(ages, arcs), take(self.numbers, heads))
         return self.send_in_order(edges, tails)
 
     def of_exams(self) -> tuple[I64, I64, Shuffle[Known]]:
         """The positions of the test edges of the two exams, and the edges that those know."""
-        task, nodes, raw, owners, labels = self
+        task, nodes, raw, owners, labels = self.task, self.nodes, self.raw, self.owners, self.labels
         types, _ = handles.types_and_grades(nodes.handles)
         traits = (types << _TYPE_SHIFT | nodes.marks & (_SAMPLED | _DRAWN)).astype(np.uint8)
         hidden = hidden_newest(task, nodes, raw, labels)
@@ -135,7 +147,7 @@ class _Holder(NamedTuple):
         roles[arcs.searchsorted(hidden[traits[raw.heads[hidden]] & _DRAWN > 0])] &= ~np.uint8(_DRAWN)
         random, later = (np.flatnonzero(roles & mark > 0).astype(np.int32) for mark in (_SAMPLED, _DRAWN))
         places = np.append(random, later)
-        tails, known, numbers = take(tails, places), take(arcs, places), handles.numbers(nodes.handles)
+        tails, known, numbers = take(tails, places), take(arcs, places), self.numbers
         rows = Known(
             sources=take(numbers, take(raw.heads, known)),
             relations=take(raw.kinds, known) >> 1,
@@ -147,7 +159,7 @@ class _Holder(NamedTuple):
 
     def ties(self) -> Shuffle[Ties]:
         """The distinct arcs of the loose nodes."""
-        task, nodes, raw, _, labels = self
+        task, nodes, raw, labels = self.task, self.nodes, self.raw, self.labels
         arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE))
         weights = final_weights(task, labels, raw.kinds[arcs], raw.logarithms[arcs]) * raw.repeats[arcs]
         firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
@@ -198,18 +210,21 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     ages = np.full_like(raw.heads, recency.NO_AGE)
     if task.spec.snapshot.has_times:
         ages = recency.ages_of(raw.times, period.now, end=period.end)
-    dated = holder.dated(ages)
-    latest = holder.latest(raw.lengths > 0, ages, cutoff=0)
+    stay = (owners.partitions == task.index) & task.spec.keeps_cut
+    dated, own_dated = (holder.dated(some, ages) for some in (~stay, stay))
+    latest, own_latest = (holder.latest(some, ages, cutoff=0) for some in (~stay, stay))
     of_volunteers = holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows
     is_drawn = nodes.tails.has(Mark.DRAWN)
     asked, _ = raw.leaving(is_drawn)
-    ages[asked[nodes.marked.take(raw.heads[asked]).has(Mark.LOOSE)]] = recency.NO_AGE
+    ages[asked[holder.are_loose[raw.heads[asked]]]] = recency.NO_AGE
     return SetAside(
         tests=holder.tests(sampled, newest),
         known=known,
         ties=holder.ties(),
         dated=dated,
         latest=latest,
+        own_dated=own_dated.rows,
+        own_latest=own_latest.rows,
         latest_before=holder.latest(is_drawn, ages, period.cutoff).rows,
         past_of_volunteers=Past.of_holder(nodes, raw),
         latest_of_volunteers=of_volunteers,

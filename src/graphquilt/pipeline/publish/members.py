@@ -7,14 +7,14 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
-from graphquilt.kernels.columns import I32, I64, Mask, schema
+from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import bounds_of, ranges, renumber, scatter
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Owners, Rows, Steady
-from graphquilt.pipeline.cut.assignment import News, Rewired
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.pack.neighbours import Answers
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.publish.drift import DriftSample
 from graphquilt.pipeline.returning import Whereabouts, can_drift
@@ -45,11 +45,8 @@ class Introduced(Outputs):
     members: Shuffle[Members]
     keys: Shuffle[Keys]
     """They are `without_hashes`."""
-    rewired: Shuffle[Rewired]
-    answers: Shuffle[Addresses]
-    news: Shuffle[News]
-    last_ranks: Shuffle[Rows]
-    """These three are of the neighbours that each partition has asked about."""
+    answers: Shuffle[Answers]
+    """Of the neighbours that each partition has asked about."""
 
 
 @step("pack", per="shard")
@@ -77,23 +74,20 @@ def introduce(
     members = Members(
         **vars(degrees.take(ranks)), numbers=numbers, types=keys.types[ranks], returning=returning
     )
-    flags = Rewired(*(getattr(history, column.name) for column in schema(Rewired)))
-    news = News(history.changed, history.forgetting, scatter(heard.arc_counts, ranks))
-    wanted = Shuffle(Wanted(heard.gaps), bounds_of(heard.lengths))
-    kept = Shuffle(Rows.empty(), np.zeros_like(bounds))
-    if steady:
-        kept = answer(
-            wanted, Rows(np.where(scatter(steady.rows.are_steady, ranks), last_ranks.rows, np.int32(-1)))
-        )
+    are_steady = scatter(steady.rows.are_steady, ranks) if steady else False
+    answers = Answers(
+        **vars(addresses),
+        changed=history.changed,
+        forgetting=history.forgetting,
+        lengths=scatter(heard.arc_counts, ranks),
+        last_ranks=np.where(are_steady, last_ranks.rows, np.int32(-1)),
+    )
     return Introduced(
         owners=Owners(addresses.partitions),
         addresses=Lookup.write(task, addresses),
         members=Shuffle(members, bounds),
         keys=Shuffle(keys.take(ranks).without_hashes(), bounds),
-        rewired=Shuffle(flags.take(ranks), bounds),
-        answers=answer(wanted, addresses),
-        news=answer(wanted, news),
-        last_ranks=kept,
+        answers=answer(Shuffle(Wanted(heard.gaps), bounds_of(heard.lengths)), answers),
     )
 
 

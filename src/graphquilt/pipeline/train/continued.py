@@ -23,11 +23,11 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method import echoes, stitching, strain, temperature, training, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, Objective
-from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, Steady
-from graphquilt.pipeline.cut.assignment import News, Rewired
+from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, Steady, with_own
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours
+from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours, News
 from graphquilt.pipeline.pack.subgraphs import NodeSample
+from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.train.halo import Halo, KeptHalo, Outside, send
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory, have_left
@@ -74,7 +74,7 @@ class _Round:
         progress: Progress,
         proposals: Proposals | None,
         night: Night,
-        flags: Rewired,
+        flags: Whereabouts,
         outside: News,
     ) -> None:
         self._task, self._turn, self._night = task, turn, night
@@ -207,7 +207,7 @@ def stitch(
     handed: CoarseVectors | None,
     neighbours: Neighbours,
     night: Night,
-    flags: Shuffle[Rewired],
+    flags: Whereabouts,
     outside: News,
     progress: Progress | None,
     earlier: Outside | None,
@@ -224,14 +224,14 @@ def stitch(
     else:
         progress = Progress.of(memory, saved.part(task.index).read())
         is_belied[progress.rows] = steady.are_steady[progress.rows]  # Kept halos have last night's rows.
-    this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags.rows, outside)
+    this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags, outside)
     codes = early_round(task, turn, graph, this.model, this.train, judged=this.trained)
     if isinstance(codes, Refused):
         return codes
     rows = np.flatnonzero(this.trained).astype(np.int32)
     vectors, shown = this.model.table[rows], _shown(memory, progress)
     least = tuning.LEAST_COSINE_OF_AN_EARLY_ROW if turn == 1 else tuning.LEAST_COSINE_OF_A_SHOWN_ROW
-    is_sent = flags.rows.forgetting.copy()  # What they showed tells of the edges that they have lost.
+    is_sent = flags.forgetting.copy()  # What they showed tells of the edges that they have lost.
     is_sent[rows] |= have_left(vectors, shown[rows], least)
     shown[is_sent] = codes[is_sent]
     return Stitched(
@@ -256,7 +256,7 @@ def last_stitch(
     handed: CoarseVectors | None,
     neighbours: Neighbours,
     night: Night,
-    flags: Shuffle[Rewired],
+    flags: Whereabouts,
     outside: News,
     progress: Progress,
     earlier: Outside,
@@ -264,6 +264,7 @@ def last_stitch(
     proposals: Proposals,
     last: LastNumbers | None,
     latest: Shuffle[LatestEdges] | None,
+    own_latest: LatestEdges | None,
 ) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
     halo = Halo(fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed)
@@ -272,13 +273,13 @@ def last_stitch(
         halo.recall(of_last_night, last)
         del of_last_night
     turn = tuning.CONTINUED_STITCHES
-    this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags.rows, outside)
+    this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags, outside)
     embedding = last_round(task, turn, graph, this.model, this.train, this.objective.trust)
     if isinstance(embedding, Refused):
         return embedding
     rows = np.flatnonzero(this.awake).astype(np.int32)
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
-    leanings = OwnLeanings.in_round(task, latest, graph, neighbours, this.model.table)
+    leanings = OwnLeanings.in_round(task, with_own(latest, own_latest), graph, neighbours, this.model.table)
     kept = leave_spare(task, halo.to_keep(graph)) if last else None
     return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), leanings, kept)

@@ -8,7 +8,7 @@ from typing import Self
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Shuffle, Task
+from graphquilt.dataflow import Lookup, Task
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Columns, Mask, Ragged
 from graphquilt.kernels.compiling import kernel
@@ -69,13 +69,13 @@ class OwnLeanings(Leanings):
 
     @classmethod
     def in_round(
-        cls, task: Task, latest: Shuffle[LatestEdges] | None, graph: Graph, neighbours: Neighbours, table: I8
+        cls, task: Task, latest: LatestEdges | None, graph: Graph, neighbours: Neighbours, table: I8
     ) -> Self:
         """The table has a rough vector for each of the graph's rows."""
         if not latest:
             return cls.empty()
         numbers, owned = handles.numbers(graph.handles), len(graph.lengths)
-        bounds, targets, shares = _attention(latest.rows, numbers[:owned])
+        bounds, targets, shares = _attention(latest, numbers[:owned])
         everyone, rows = renumber(numbers, targets)
         is_rough = _are_minor(bounds, rows, shares, _MOST_OF_A_ROUGH_ROW) & (rows < len(numbers))
         rough, exact = (np.flatnonzero(some).astype(np.int32) for some in (is_rough, ~is_rough))

@@ -121,7 +121,7 @@ def last_stitch(
     embedding = last_round(task, tuning.STITCHES, graph, model, train, objective.trust)
     if isinstance(embedding, Refused):
         return embedding
-    leanings = OwnLeanings.in_round(task, latest, graph, neighbours, model.table)
+    leanings = OwnLeanings.in_round(task, latest.rows if latest else None, graph, neighbours, model.table)
     return Finished(
         embedding, Memory.of(model, own.codes, strain.poses(model.table, graph.handles, graph.arcs)), leanings
     )
