@@ -198,7 +198,7 @@ def serve(
         workers: How many processes answer. Each can use about a core, and has its own copy of what it reads.
         only: For some types, a file of the ids that searches may offer. It is read again when it changes.
         max_bad_rows: How many rows of such a file may be skipped as bad; below 1, what share of them.
-        preload: Types to keep in memory, although they have more than 4 million nodes.
+        preload: Types to keep in memory, however large, so that no request about them reads the home.
         approximate: What a request that does not say is taken to want. See `Run.recommend`.
         token: What clients must send as `Authorization: Bearer TOKEN`. By default, `$GRAPHQUILT_TOKEN`.
         tls_certificate: A PEM file, with which to serve HTTPS.

@@ -29,7 +29,7 @@ from graphquilt.kernels.columns import F32, I32, I64, Mask
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.linalg import unit
 from graphquilt.pin import Chosen, Pin
-from graphquilt.published import index, lookup
+from graphquilt.published import index, lookup, resident
 from graphquilt.published.export.options import (
     Baseline,
     ExportOptions,
@@ -112,6 +112,7 @@ class Run(Analyses):
         self._pin = Pin(home, run_id)
         self._in_use = _Token()
         self._release = weakref.finalize(self._in_use, self._pin.close)
+        self._blocks = weakref.WeakValueDictionary[str, resident.Block]()
         self._shared: dict[tuple[str, str | None], Shared] = {}
         try:
             self._read(self._pin.record, night=None)
@@ -161,7 +162,7 @@ class Run(Analyses):
 
         >>> run.vectors("product", [17, 42])
         """
-        return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest.vector_tables)
+        return self._locate_all(type, ids).vectors(self._lookup_blobs, self.manifest)
 
     @_naming_lost_nodes
     def biases(self, type: str, ids: Ids, relation: str | None = None) -> F32:
@@ -182,7 +183,7 @@ class Run(Analyses):
         known, located = self._locate(type, listed(ids), self._formula(relation))
         return Found(
             known=known,
-            vectors=located.vectors(self._lookup_blobs, self.manifest.vector_tables),
+            vectors=located.vectors(self._lookup_blobs, self.manifest),
             partitions=located.partitions,
             biases=located.biases,
             degrees=located.degrees,
@@ -218,8 +219,7 @@ class Run(Analyses):
     @_naming_lost_nodes
     def _of_those_with_edges(self, type: str, ids: Ids) -> tuple[lookup.Located, F32]:
         located = self._locate_all(type, ids, self._formula(None))
-        tables = self.manifest.vector_tables
-        return located, located.where(located.has_edges).vectors(self._lookup_blobs, tables)
+        return located, located.where(located.has_edges).vectors(self._lookup_blobs, self.manifest)
 
     def scan(self, type: str | None = None, relation: str | None = None) -> Iterator[pa.RecordBatch]:
         """Every node, or those of one type, in batches that each hold one type. See `scan.schema`."""
@@ -339,6 +339,7 @@ class Run(Analyses):
         k: int = 10,
         *,
         exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
+        context: Iterable[Ids] | Mapping[Any, Ids] | None = None,
         only: Ids | Stock | None = None,
         relation: str | None = None,
         # Scans 16,000 nodes or more in place of all. Off, because one list may then lack much of the best.
@@ -356,12 +357,15 @@ class Run(Analyses):
 
         Args:
             type: The type of the sources.
-            ids: Their ids. An unknown one raises `UnknownNodeError`.
+            ids: Their ids. An unknown one raises `UnknownNodeError`, unless `context` is given.
             among: The type of the targets.
             k: How many targets to give for each source, if there are so many.
             exclude: The targets to leave out: a list for each source, in the order of `ids`, or a dict from
                 sources to lists, or what pandas gives for `orders.groupby("shopper")["product"].agg(list)`.
                 A Series goes by its index, and is refused if it could as well go by position.
+            context: The targets that each source has just looked at or taken, in the same forms. They turn
+                its query, and are left out. A source that is unknown, or None, goes by those alone, or else
+                gets the targets with the highest bias.
             only: The targets that are allowed, such as those in stock. Unknown ones are ignored.
                 A list is looked up on every call, so prepare a long one with `stock`.
             relation: The kind of edge to predict, such as "bought". By default, any.
@@ -371,16 +375,36 @@ class Run(Analyses):
                 limit, and False is the same as `approximate`.
         """
         ids = listed(ids)
-        queries = self.queries(type, ids, relation)
-        sources = plain_ids(self.kind(type), ids)
-        lists = lists_for(self.kind(type), sources, exclude)
-        excluded = [set(listed_ids(self, self.kind(among), some).to_pylist()) for some in lists]
+        known, queries = self._queries(type, ids, relation, must_know=context is None)
+        plain_ids(self.kind(type), ids)
+        sources = id_array(self.kind(type), ids).to_pylist()
+
+        def targets(given: object, name: str) -> list[set[Id]]:
+            lists = lists_for(self.kind(type), sources, given, name)
+            return [set(listed_ids(self, self.kind(among), some).to_pylist()) for some in lists]
+
+        excluded = targets(exclude, "exclude")
+        if context is not None:
+            recent = targets(context, "context")
+            excluded = [some | more for some, more in zip(excluded, recent, strict=True)]
+            self._turn(queries, among, recent)
         if among == type:
             excluded = [some | {source} for some, source in zip(excluded, sources, strict=True)]
         exact = exactness(exact=exact, approximate=approximate)
         search = Search(type=among, k=k, with_bias=True, relation=relation, exact=exact)
         found, measure = self._search(search, queries, excluded, only)
-        return Rankings(sources, found, self._id_types(type, among), measure)
+        return Rankings(sources, found, self._id_types(type, among), measure, known.tolist())
+
+    def _turn(self, queries: F32, among: str, recent: Sequence[set[Id]]) -> None:
+        """Add each source's recent targets to its query. Together they weigh as much as that does."""
+        if not any(recent):
+            return
+        sums = np.zeros_like(queries)
+        found = self.find(among, [id for some in recent for id in sorted(some)])
+        owners = np.arange(len(recent)).repeat([len(some) for some in recent])[found.known]
+        np.add.at(sums, owners[found.degrees > 0], found.vectors[found.degrees > 0])
+        turned = sums.any(axis=1)
+        queries[turned] = unit(queries[turned] + unit(sums[turned]))
 
     def recommend_all(
         self,
@@ -447,17 +471,24 @@ class Run(Analyses):
         wanted = Wanted(self.kind(type), self.kind(among or type), k, with_bias=False, only=only)
         return tabulate(self._open_pin(), self, wanted, out, **how)
 
-    @_naming_lost_nodes
     def queries(self, type: str, ids: Ids, relation: str | None = None) -> F32:
         """What `recommend` multiplies the targets' vectors by, for each of these sources.
 
         If edges have times, this is the source's vector turned towards its latest targets, in any relation.
         Otherwise it is just the vector. It is zero for a source without edges, whose vector means nothing.
         """
-        located = self._locate_all(type, ids, self._formula(relation))
-        queries = located.vectors(self._lookup_blobs, self.manifest.query_tables)
-        queries[~located.has_edges] = 0
-        return queries
+        return self._queries(type, ids, relation, must_know=True)[1]
+
+    @_naming_lost_nodes
+    def _queries(self, type: str, ids: Ids, relation: str | None, *, must_know: bool) -> tuple[Mask, F32]:
+        ids = listed(ids)
+        known, located = self._locate(type, ids, self._formula(relation))
+        if must_know and not known.all():
+            raise unknown(self.id, self.kind(type), list(compress(ids, ~known)))
+        queries = np.zeros((len(ids), DIMENSION), np.float32)
+        queries[known] = located.vectors(self._lookup_blobs, self.manifest, of_queries=True)
+        queries[np.flatnonzero(known)[~located.has_edges]] = 0
+        return known, queries
 
     @overload
     def similar(
@@ -562,6 +593,13 @@ class Run(Analyses):
         and the stock that the searches will name.
         """
         self._index(among, relation).preload(self._allowed(among, only))
+
+    def preload_lookups(self, type: str) -> None:
+        """Read all of a type's nodes now, and keep them, so that looking one up needs no store.
+
+        That takes about 220 bytes of memory a node besides its id, and 350 for a source if edges have times.
+        """
+        resident.load(self.blobs, self.manifest, self.kind(type), self._blocks)
 
     def _search(
         self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | Stock | None

@@ -24,8 +24,8 @@ def serve(
         list[str] | None,
         Option(metavar="TYPE=FILE", help="Searches offer only these ids. It is read again when it changes."),
     ] = None,
-    # Spares searches their cold reads; the gain was not measured in the server. Off, because each worker then
-    # holds the whole type, at 160 bytes a node. Turn it on if that fits. See journal/one-search-index.md.
+    # Spares requests every read of the home. Off, because each worker then holds the whole type, at 400 to
+    # 550 bytes a node. Turn it on if that fits. See journal/a-page-from-memory.md.
     preload: Annotated[
         list[str] | None, Option(metavar="TYPE", help="Keep this type in memory, however large it is.")
     ] = None,

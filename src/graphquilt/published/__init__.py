@@ -5,6 +5,7 @@ parts      the format of the vectors, which lie in the cells of the search index
 directory  the format of the shards, which say where each node's vector is
 ids        the ids that callers pass
 lookup     a few nodes, by their keys
+resident   the nodes of a type in memory, for lookups
 scan       all the nodes, as Arrow batches
 index      one type's cells, as a reader holds them
 cell_cache the cells that are in memory

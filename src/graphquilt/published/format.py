@@ -5,7 +5,7 @@ from functools import lru_cache
 from typing import Annotated, Any, Final, NamedTuple, Self
 
 import numpy as np
-from pydantic import Field, JsonValue, TypeAdapter, model_validator
+from pydantic import Field, JsonValue, PrivateAttr, TypeAdapter, model_validator
 
 from graphquilt.dataflow.transport import Lookup
 from graphquilt.errors import UsageError, brief
@@ -144,6 +144,12 @@ class Manifest(Frozen):
     """By which the next night tells which rows have expired."""
     statistics: dict[str, JsonValue] = Field(default_factory=dict)
     """Figures about the graph and the run, which no reader needs."""
+    _resident: dict[int, list[Any]] = PrivateAttr(default_factory=dict)
+
+    @property
+    def resident(self) -> dict[int, list[Any]]:
+        """By type, the `resident.Block`s that have all its nodes, oldest first. A copy shares them."""
+        return self._resident
 
     @model_validator(mode="before")
     @classmethod

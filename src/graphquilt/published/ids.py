@@ -96,22 +96,22 @@ def id_from_text(kind: NodeType, text: str) -> Id:
     return int(text) if is_integer else text
 
 
-def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any) -> list[Ids]:
-    """A list for each source, from any of the forms that `recommend` takes as `exclude`."""
+def lists_for(kind: NodeType, sources: Sequence[Id], lists: Any, name: str) -> list[Ids]:
+    """A list for each source, from any of the forms that `recommend` takes under this name."""
     if lists is None:
         return [()] * len(sources)
     if hasattr(lists, "columns"):
-        raise UsageError('exclude takes no table; pass a dict, or table.groupby("src")["dst"].agg(list)')
+        raise UsageError(f'{name} takes no table; pass a dict, or table.groupby("src")["dst"].agg(list)')
     if hasattr(lists, "iloc") and not (kind.textual and _counts_rows(lists.index)):
-        lists = _by_index(kind, sources, lists)
+        lists = _by_index(kind, sources, lists, name)
     if isinstance(lists, Mapping) and not hasattr(lists, "nnz"):
         lists = _by_key(kind, sources, lists)
     if isinstance(lists, Set) and len(lists) > 1:
-        raise UsageError("exclude needs a list for each source, in their order, and a set has no order")
+        raise UsageError(f"{name} needs a list for each source, in their order, and a set has no order")
     in_order = [() if _is_missing(some) else some for some in listed(lists)]
     if len(in_order) != len(sources):
         raise UsageError(
-            f"exclude needs a list for each of the {len(sources)} source(s), found {len(in_order)}"
+            f"{name} needs a list for each of the {len(sources)} source(s), found {len(in_order)}"
         )
     return in_order
 
@@ -131,7 +131,7 @@ def _by_key(kind: NodeType, sources: Sequence[Id], lists: Mapping[Any, Any]) -> 
     return [lists.get(key) for key in keys]
 
 
-def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, list[Any]]:
+def _by_index(kind: NodeType, sources: Sequence[Id], series: Any, name: str) -> dict[Id, list[Any]]:
     """A pandas Series goes by its index, unless it might as well be meant to go by position."""
     index = [str(key) if isinstance(key, UUID) else key for key in series.index.tolist()]
     if len(index) == len(sources):
@@ -141,7 +141,7 @@ def _by_index(kind: NodeType, sources: Sequence[Id], series: Any) -> dict[Id, li
         is_doubtful = bool(index) and series.index.name is None and _counts_rows(series.index)
     if is_doubtful and index != list(sources) and series.index.name != kind.name:
         raise UsageError(
-            "exclude is a Series whose index may or may not be the sources. Pass .to_dict() if it is, "
+            f"{name} is a Series whose index may or may not be the sources. Pass .to_dict() if it is, "
             "or .tolist() if the lists are in the order of the sources"
         )
     plain_ids(kind, index[:1])

@@ -227,7 +227,7 @@ class TypeIndex:
         located = located.where(known)
         return Candidates(
             ids=ids.filter(known),
-            codes=located.codes(self.blobs, self._manifest.vector_tables),
+            codes=located.codes(self.blobs, self._manifest),
             biases=np.where(located.has_edges, located.biases, np.nan),
             degrees=located.degrees,
         )

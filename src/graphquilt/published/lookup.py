@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 from graphquilt.kernels.columns import F32, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import bounds_of, distinct, paired
 from graphquilt.kernels.keys import Keys
+from graphquilt.kernels.quantization import WIDTH_8
 from graphquilt.published.directory import Entries, StoredBuckets, read_buckets
 from graphquilt.published.format import BiasFormula, Manifest, gather_codes, published_vectors
 from graphquilt.published.overlay import Rows, View
+from graphquilt.published.resident import Block
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 _BUCKETS_AT_ONCE = 4096
@@ -38,6 +40,19 @@ class Located(NamedTuple):
     degrees: I64
     has_edges: Mask
     """In any relation. Otherwise nothing is known of the node, and its vector is random."""
+    blocks: Sequence[Block] = ()
+    """If the nodes are in memory, the `tables` are these."""
+
+    @classmethod
+    def nowhere(cls, count: int) -> Self:
+        return cls(
+            tables=np.zeros(count, np.int32),
+            rows=np.full(count, -1, np.int32),
+            partitions=np.zeros(count, np.int32),
+            biases=np.zeros(count, np.float32),
+            degrees=np.zeros(count, np.int64),
+            has_edges=np.zeros(count, np.bool_),
+        )
 
     def update(self, at: I64 | I32, rows: Rows, formula: BiasFormula | None) -> None:
         """Put an overlay's rows in these places."""
@@ -48,19 +63,28 @@ class Located(NamedTuple):
             self.has_edges[at] = rows.relation_counts > 0
 
     def where(self, kept: Mask) -> Self:
-        return type(self)._make(column[kept] for column in self)
+        return type(self)._make([*(column[kept] for column in self[:-1]), self.blocks])
 
-    def vectors(self, blobs: Blobs, tables: Sequence[BlobRef]) -> F32:
-        return published_vectors(self.codes(blobs, tables))
+    def vectors(self, blobs: Blobs, manifest: Manifest, *, of_queries: bool = False) -> F32:
+        return published_vectors(self.codes(blobs, manifest, of_queries=of_queries))
 
-    def codes(self, blobs: Blobs, tables: Sequence[BlobRef]) -> U8:
+    def codes(self, blobs: Blobs, manifest: Manifest, *, of_queries: bool = False) -> U8:
         """Read these nodes' rows of the run's tables, in one round trip and each only once."""
+        if self.blocks or not len(self.rows):
+            codes = np.empty((len(self.rows), WIDTH_8), np.uint8)
+            for table in set(self.tables.tolist()):
+                at = self.tables == table
+                codes[at] = self.blocks[table].codes(self.rows[at], of_queries=of_queries)
+            return codes
+        tables = manifest.query_tables if of_queries else manifest.vector_tables
         firsts, row_of = distinct(paired(self.tables.astype(np.int64), self.rows))
         return gather_codes(blobs, tables, self.tables[firsts], self.rows[firsts]).take(row_of, axis=0)
 
 
 def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None = None) -> Located:
     """Read only the buckets that these keys hash to. That takes one round trip, and one for any steps."""
+    if len(keys) and (blocks := manifest.resident.get(keys.types[0])) and (keys.types == keys.types[0]).all():
+        return _find_in_memory(blocks, keys, formula)
     located = _find_in_night(blobs, manifest, keys, formula)
     if isinstance(manifest, View):
         at_once = _BUCKETS_AT_ONCE * 4 // len(manifest.overlay.segments)
@@ -85,15 +109,21 @@ def hits_in_buckets(
         yield stored, entries, np.flatnonzero(hits >= 0), hits[hits >= 0]
 
 
+def _find_in_memory(blocks: Sequence[Block], keys: Keys, formula: BiasFormula | None) -> Located:
+    located = Located.nowhere(len(keys))._replace(blocks=blocks)
+    for table, block in enumerate(blocks):
+        found = block.find(keys)
+        if len(at := np.flatnonzero(found >= 0)):
+            rows = found[at]
+            located.tables[at], located.rows[at], located.partitions[at] = table, rows, block.partitions[rows]
+            if formula:
+                located.biases[at], located.degrees[at] = (each[rows] for each in block.scores(formula))
+                located.has_edges[at] = block.has_edges[rows]
+    return located
+
+
 def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | None) -> Located:
-    located = Located(
-        tables=np.zeros(len(keys), np.int32),
-        rows=np.full(len(keys), -1, np.int32),
-        partitions=np.zeros(len(keys), np.int32),
-        biases=np.zeros(len(keys), np.float32),
-        degrees=np.zeros(len(keys), np.int64),
-        has_edges=np.zeros(len(keys), np.bool_),
-    )
+    located = Located.nowhere(len(keys))
     for stored, entries, asked, hits in hits_in_buckets(blobs, manifest, keys, with_degrees=bool(formula)):
         located.tables[asked] = entries.tables[hits]
         located.rows[asked] = entries.rows[hits]

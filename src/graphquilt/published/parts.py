@@ -208,15 +208,23 @@ def _are_superseded(blobs: Blobs, parts: Sequence[Part], numbers: I32, rows: I32
     return np.isin(paired(numbers.astype(np.int64), rows), paired(their_parts, gone.view(np.int32).ravel()))
 
 
+def nodes_in(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32) -> tuple[PartNodes, I32, Mask]:
+    """The nodes of these sections, the part of each, and which of them still count."""
+    wanted = [
+        (manifest.parts[part].nodes, section) for part, section in zip(parts, sections.tolist(), strict=True)
+    ]
+    read = unpack_sections(PartNodes, blobs.read_sections(wanted))
+    parts = parts.repeat(np.diff(read.bounds))
+    return read.rows, parts, ~_are_superseded(blobs, manifest.parts, parts, read.rows.rows)
+
+
 def read_cells(blobs: Blobs, manifest: Manifest, parts: I32, sections: I32) -> tuple[PartNodes, U8, Mask]:
     """The nodes of these cells, their codes, and which of them a search may offer."""
-    refs = [manifest.parts[part].nodes if manifest.parts else manifest.cells[part] for part in parts]
-    found = blobs.read_sections(list(zip(refs, sections.tolist(), strict=True)))
     if not manifest.parts:
-        old = unpack_sections(_OldCell, found).rows
+        wanted = [
+            (manifest.cells[part], section) for part, section in zip(parts, sections.tolist(), strict=True)
+        ]
+        old = unpack_sections(_OldCell, blobs.read_sections(wanted)).rows
         return old, old.rows, old.relation_counts > 0
-    read = unpack_sections(PartNodes, found)
-    nodes = read.rows
-    parts = parts.repeat(np.diff(read.bounds))
-    codes = gather_codes(blobs, manifest.vector_tables, parts, nodes.rows)
-    return nodes, codes, ~_are_superseded(blobs, manifest.parts, parts, nodes.rows)
+    nodes, parts, offered = nodes_in(blobs, manifest, parts, sections)
+    return nodes, gather_codes(blobs, manifest.vector_tables, parts, nodes.rows), offered

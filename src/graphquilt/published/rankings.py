@@ -61,9 +61,12 @@ class Rankings(Answer[list[Neighbour]]):
         rankings: Iterable[list[Neighbour]],
         id_types: tuple[pa.DataType, pa.DataType],
         measure: Measure | None,
+        known: Sequence[bool] = (),
     ) -> None:
         super().__init__(rankings, measure)
         self.sources = sources
+        self.known = known or [True] * len(sources)
+        """Whether the run has each source. Only a recommendation with `context` takes others."""
         self._id_types = id_types
 
     def first(self) -> Answer[Neighbour]:

@@ -2,7 +2,7 @@
 
 import threading
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from itertools import compress
 from typing import Final, NamedTuple
 
@@ -15,7 +15,7 @@ from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import F32
 from graphquilt.published.filter_rule import as_ids_of, ids_from_text
 from graphquilt.published.format import NodeType
-from graphquilt.published.ids import Id, id_from_text
+from graphquilt.published.ids import Id, id_array, id_from_text
 from graphquilt.published.index import some_ids
 from graphquilt.published.rankings import Neighbour, Rankings
 from graphquilt.published.search import MEASURED_LISTS
@@ -128,6 +128,8 @@ class Answers:
             [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation, approximate=True)
             sources = [each.id for each in found[:1]]
             self.run.recommend(among, sources, among, relation=relation, only=only, approximate=True)
+        for type in self.run.types.keys() & set(preload):
+            self.run.preload_lookups(type)
         for probe in probes:
             if probe.type in self.run.types and self._has(probe.searched.among, probe.searched.relation):
                 self.measure(probe)
@@ -172,34 +174,49 @@ class Answers:
 
     def recommend(
         self,
-        sources: Sequence[tuple[str, Sequence[str]]],
+        sources: Sequence[tuple[str, Sequence[str] | None, Sequence[str] | None]],
         type: str,
         searched: Searched,
         k: int,
         approximate: bool,
     ) -> list[api.Ranking]:
-        """Each source is an id, and those to exclude for it."""
+        """Each source is an id, those to exclude for it, and its context if the request has one."""
         among, relation, _ = searched
-        only = self._only(*searched)
-        excluded = [ids_from_text(self.run.kind(among), ids) for _, ids in sources]
-
-        def search(ids: list[Id], known: Sequence[bool]) -> Iterable[list[Neighbour]]:
-            exclude = list(compress(excluded, known))
-            return self.run.recommend(
-                type, ids, among, k, exclude=exclude, only=only, relation=relation, approximate=approximate
-            )
-
-        return self._rankings(type, [id for id, _ in sources], search)
+        targets, only = self.run.kind(among), self._only(*searched)
+        lists = self.run.recommend(
+            type,
+            id_array(self.run.kind(type), self._parsed(type, [id for id, _, _ in sources])),
+            among,
+            k,
+            exclude=[ids_from_text(targets, ids or ()) for _, ids, _ in sources],
+            context=[ids_from_text(targets, ids or ()) for _, _, ids in sources],
+            only=only,
+            relation=relation,
+            approximate=approximate,
+        )
+        return [
+            api.Ranking(id=id, known=known, items=_items(found) if known or context is not None else [])
+            for (id, _, context), known, found in zip(sources, lists.known, lists, strict=True)
+        ]
 
     def similar(
         self, ids: Sequence[str], type: str, searched: Searched, k: int, approximate: bool
     ) -> list[api.Ranking]:
-        only = self._only(*searched)
+        only, parsed = self._only(*searched), self._parsed(type, ids)
 
-        def search(some: list[Id], _: Sequence[bool]) -> Iterable[list[Neighbour]]:
+        def search(some: list[Id]) -> Rankings:
             return self.run.similar(type, some, searched.among, k, only=only, approximate=approximate)
 
-        return self._rankings(type, ids, search)
+        known = [True] * len(ids)
+        try:  # Usually that takes one lookup.
+            found = iter(search(parsed))
+        except UnknownNodeError:
+            known = self.run.find(type, parsed).known.tolist()
+            found = iter(search(list(compress(parsed, known))))
+        return [
+            api.Ranking(id=text, known=is_known, items=_items(next(found)) if is_known else [])
+            for text, is_known in zip(ids, known, strict=True)
+        ]
 
     def nearest(self, asked: api.Nearest, approximate: bool) -> list[api.Ranking]:
         only = self._only(asked.among, asked.relation, asked.in_stock)
@@ -217,25 +234,6 @@ class Answers:
     def fold_in(self, edges: Sequence[api.Edge]) -> list[float]:
         ends = [(edge.type, id_from_text(self.run.kind(edge.type), edge.id), edge.weight) for edge in edges]
         return list(self.run.fold_in(ends).tolist())
-
-    def _rankings(
-        self,
-        type: str,
-        texts: Sequence[str],
-        search: Callable[[list[Id], Sequence[bool]], Iterable[list[Neighbour]]],
-    ) -> list[api.Ranking]:
-        """`search` is given the known ids, and which of all those are. Usually that takes no lookup."""
-        ids = self._parsed(type, texts)
-        known = [True] * len(ids)
-        try:
-            found = iter(search(ids, known))
-        except UnknownNodeError:
-            known = self.run.find(type, ids).known.tolist()
-            found = iter(search(list(compress(ids, known)), known))
-        return [
-            api.Ranking(id=text, known=is_known, items=_items(next(found)) if is_known else [])
-            for text, is_known in zip(texts, known, strict=True)
-        ]
 
     def _only(self, among: str, relation: str | None, in_stock: bool) -> Stock | None:
         """The stock list for a search, whose kind is noted so that the next edition is warmed for it."""

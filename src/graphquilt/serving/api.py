@@ -82,16 +82,22 @@ class Recommend(_Search):
         default_factory=list, max_length=MOST_SEARCHES
     )
     """For each of `ids`, the targets to leave out, such as those already bought."""
+    context: list[Annotated[list[Id], Field(max_length=MOST_IDS)]] = Field(
+        default_factory=list, max_length=MOST_SEARCHES
+    )
+    """For each of `ids`, the targets just looked at or taken. They turn its query, and are left out.
+
+    With this, an unknown id gets a list too: by those alone, or else the best sellers.
+    """
 
     def results(self) -> int:
-        return self.k * len(self.ids) + sum(map(len, self.exclude))
+        return self.k * len(self.ids) + sum(map(len, self.exclude + self.context))
 
     @model_validator(mode="after")
-    def _excludes_for_each(self) -> Self:
-        if len(self.exclude) not in (0, len(self.ids)):
-            raise ValueError(
-                f"exclude needs a list for each of {len(self.ids)} ids, found {len(self.exclude)}"
-            )
+    def _has_lists_for_each(self) -> Self:
+        for name, lists in ("exclude", self.exclude), ("context", self.context):
+            if len(lists) not in (0, len(self.ids)):
+                raise ValueError(f"{name} needs a list for each of {len(self.ids)} ids, found {len(lists)}")
         return self
 
 
@@ -137,7 +143,7 @@ class Item(TypedDict):
 
 
 class Ranking(TypedDict):
-    """Best first. If the run does not have the node, `known` is false and there are no items."""
+    """Best first. If the run does not have the node, `known` is false, and only `context` brings items."""
 
     id: str
     known: bool

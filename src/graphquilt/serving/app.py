@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
-from itertools import islice
+from itertools import islice, zip_longest
 from typing import Any, Final, NamedTuple, TypeVar
 
 from fastapi import FastAPI, Request, Response
@@ -155,7 +155,7 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def recommend(asked: api.Recommend) -> Response:
         """For each source, the targets that it is most likely to have an edge to next."""
         edition = editions.served()
-        sources = list(zip(asked.ids, asked.exclude or [[]] * len(asked.ids), strict=True))
+        sources = list(zip_longest(asked.ids, asked.exclude, asked.context))
         searched, approximate = Searched(asked.among, asked.relation, asked.in_stock), is_approximate(asked)
         results = await batcher.call(edition.recommend, sources, asked.type, searched, asked.k, approximate)
         return await answer(edition, results, Probe(asked.type, True, searched) if approximate else None)

@@ -243,7 +243,7 @@ def evaluate(run: Run, graph: str | os.PathLike[str]) -> Evaluation:
         raise BadInputError(
             f"run {run.id} lacks {missing:,} of {len(keys):,} nodes in the truth: is it of this graph?"
         )
-    vectors = located.vectors(run.blobs, run.manifest.vector_tables)
+    vectors = located.vectors(run.blobs, run.manifest)
     owners = located.partitions
 
     labels = integers(labelled["community"])
