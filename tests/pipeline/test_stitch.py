@@ -9,6 +9,7 @@ from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.pipeline.common import CoarseVectors
 from graphquilt.pipeline.train.halo import Halo, Outside
+from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.stitch import Stitched, stitch
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, node_table, write_graph
@@ -66,7 +67,7 @@ def test_a_continued_night_gathers_every_neighbour_once_and_then_sends_only_rows
         return sum(len(call.args[2]) for call in fetch.call_args_list)
 
     halo = len(continued.output("find_neighbours", 0, "every").rows_here)
-    own = len(continued.output("last_stitch", 0, "memory").shown)
+    own = continued.output("last_stitch", 0, "memory").count
     assert rows_gathered("stitch-2") == 0
     assert halo / 2 < rows_gathered("stitch-1") - own + rows_gathered("last_stitch") <= halo
     for step in "stitch-1", "stitch-2":
@@ -75,7 +76,10 @@ def test_a_continued_night_gathers_every_neighbour_once_and_then_sends_only_rows
 
 def test_every_halo_ends_as_a_copy_of_the_rows_that_are_published_as_shown(continued):
     """So a halo can be kept for the next night, or be gathered again with the same bits."""
-    shown = [continued.output("last_stitch", each, "memory").shown for each in range(8)]
+    shown = [
+        Lookup(continued.blobs, [each.blobs["memory"]], Memory).read().shown
+        for each in continued.results["last_stitch"]
+    ]
     for each in range(8):
         neighbours = continued.output("find_neighbours", each, "every")
         with mock.patch.object(Halo, "receive", autospec=True, side_effect=Halo.receive) as receive:

@@ -71,13 +71,19 @@ def second_night(home, graph):
         ("degrees", "zeroed"),
         ("signatures", "deleted"),
         ("memory", "deleted"),
+        ("memory_rows", "zeroed"),
     ],
 )
 def test_the_nodes_of_a_lost_shard_are_trained_again(tmp_path, graph, part, how):
     manifest, _ = first_night(tmp_path, graph)
     damage(
         tmp_path,
-        [getattr(manifest.parts[1] if part in ("vectors", "memory") else manifest.shards[1], part)],
+        [
+            getattr(
+                manifest.parts[1] if part in ("vectors", "memory", "memory_rows") else manifest.shards[1],
+                part,
+            )
+        ],
         how,
     )
     exit_code, status = second_night(tmp_path, graph)

@@ -91,7 +91,8 @@ def multiply(a: F32, b: F32) -> F32:
     whole = len(a) - len(a) % TILE[0]
     out = empty_vectors(whole + TILE[0])
     _multiply(out, a[:whole], b)
-    _multiply(out[whole:], np.pad(a[whole:], ((0, whole + TILE[0] - len(a)), (0, 0))), b)
+    if whole < len(a):
+        _multiply(out[whole:], np.pad(a[whole:], ((0, whole + TILE[0] - len(a)), (0, 0))), b)
     return out[: len(a)]
 
 

@@ -136,8 +136,8 @@ def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
     anchors = subgraph.anchors
     is_own = (anchors.rows < subgraph.arcs.nodes) & ~anchors.held_out
     before = subgraph.last_night[anchors.rows[is_own]]
-    tables = fixed_point.from_codes(before), fixed_point.from_codes(anchors.codes[is_own])
-    cosines = fixed_point.cosines(*tables)[quantization.has_direction(before)]
+    cosines = fixed_point.cosines(before, fixed_point.from_codes(anchors.codes[is_own]))
+    cosines = cosines[fixed_point.has_vector(before)]
     return len(cosines) >= _FEWEST_NODES and bool(np.median(cosines) < tuning.NEAR_ENOUGH)
 
 

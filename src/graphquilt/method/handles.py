@@ -11,6 +11,7 @@ import numpy as np
 
 from graphquilt.kernels import elementary
 from graphquilt.kernels.columns import F32, I32, I64, U8
+from graphquilt.kernels.compiling import kernel
 from graphquilt.method import tuning
 
 TYPES = 16
@@ -60,18 +61,30 @@ def types_and_grades(handles: I64) -> tuple[U8, U8]:
     return ((low & TYPE_BITS) >> _TYPE_SHIFT).astype(np.uint8), (low & GRADE_BITS).astype(np.uint8)
 
 
+@kernel("f4[::1](f4[::1], i8[::1])")
+def _by_grade(values: F32, handles: I64) -> F32:
+    found = np.empty(len(handles), np.float32)
+    for row in range(len(handles)):
+        found[row] = values[handles[row] & GRADE_BITS]
+    return found
+
+
+def by_grade(values: F32, handles: I64) -> F32:
+    return _by_grade(values, np.require(handles, np.int64, "CW").reshape(-1)).reshape(np.shape(handles))
+
+
 def degrees(handles: I64) -> F32:
-    return DEGREES.take(grades(handles))
+    return by_grade(DEGREES, handles)
 
 
 def damping(handles: I64) -> F32:
     """The factor by which an arc to the node is weighted, which falls as the node grows popular."""
-    return DAMPING.take(grades(handles))
+    return by_grade(DAMPING, handles)
 
 
 def attention(handles: I64) -> F32:
     """The same in training, where a leaf also counts for less."""
-    return ATTENTION.take(grades(handles))
+    return by_grade(ATTENTION, handles)
 
 
 def confidence(handles: I64) -> F32:
@@ -82,4 +95,4 @@ def confidence(handles: I64) -> F32:
 
 def mass(handles: I64) -> F32:
     """How much the node counts as a negative."""
-    return MASSES.take(grades(handles))
+    return by_grade(MASSES, handles)

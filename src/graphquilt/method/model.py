@@ -107,8 +107,7 @@ class Objective(NamedTuple):
         trust: F32 = USUAL,
     ) -> Self:
         """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
-        by_grade = trust * handles.ATTENTION
-        factors = by_grade.take(handles.grades(nodes))
+        factors = handles.by_grade(trust * handles.ATTENTION, nodes)
         if usable is not None:
             factors *= usable
         return cls(nodes, arcs.normalised(factors), population, temperature, trust)

@@ -48,7 +48,8 @@ def alignment_error(fitted: Fit, held_out: F32, frame: F32, everywhere: F32) -> 
     however well the held-out anchors land: they may all lie in the few directions that the fit does fix.
     Otherwise, with no anchors held out, there is no error to give.
     """
-    if fitted.rank < tuning.LEAST_COVERAGE * directions(everywhere):
+    is_low = fitted.rank < tuning.LEAST_COVERAGE * DIMENSION
+    if is_low and fitted.rank < tuning.LEAST_COVERAGE * directions(everywhere):
         return 1.0
     if not len(held_out):  # The graph is tiny, or hardly any two landmarks meet.
         return None

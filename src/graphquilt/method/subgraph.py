@@ -6,7 +6,7 @@ from typing import Annotated
 
 import numpy as np
 
-from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Width
+from graphquilt.kernels.columns import F32, I8, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.arcs import Arcs
@@ -61,8 +61,8 @@ class Subgraph:
     anchors: Anchors
     population: Population
     temperature: float
-    last_night: U8 | None = None
-    """If a full run continues another, each own node's code in that, or zeros if the node has changed."""
+    last_night: I8 | None = None
+    """If a full run continues another, each own node's vector in that, or zeros if the node has changed."""
     waiting: Mask | None = None
     """The rows that need not be trained until the stitch: see `with_controls`."""
 

@@ -106,9 +106,10 @@ EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_no
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
-EARLY_CONTINUED = EARLY_STITCH._replace(epochs=3, learning_rates=(1.8, 1.2))
+EARLY_CONTINUED = EARLY_STITCH._replace(epochs=3, learning_rates=(1.8, 0.9))
 """A changed node has far to go, and its settled neighbours are slow to give way."""
-LAST_CONTINUED = LAST_STITCH
+LAST_CONTINUED = LAST_STITCH._replace(epochs=3, negatives=768)
+"""Most nodes that are awake have few edges, and on a fresh night would get no more negatives than these."""
 
 # A partition alone.
 
@@ -134,6 +135,8 @@ OWN_WEIGHT_IN_BLEND = 0.05
 """The first round begins by mixing a node with the mean of its neighbours, which has weight 1."""
 SMOOTHING = 2.7
 """This, over its degree, is how much of its neighbours' mean is added to a node's vector at the end."""
+LEAST_SMOOTHING = 0.05
+"""Less turns a vector no more than rounding does, and the nodes with so many edges have most of the arcs."""
 RELIABILITY_EXPONENT = 0.78
 DEGREE_OF_HALF_RELIABILITY = 20
 """In that mean, a neighbour of degree d weighs d^0.78 / (d + 20). One with few edges has an uncertain vector,
@@ -147,7 +150,7 @@ LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
 
 CONTINUED_STITCHES = 3
 """Its rounds. Most neighbours stand still, and a fourth gains neither recall nor takeovers."""
-QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.0, 1.0), most_nodes=(4e6, 4e6))
+QUIET = Phase(epochs=1, negatives=768, learning_rates=(1.2, 1.2), most_nodes=(4e6, 4e6))
 """Of the nodes that are not awake. A growing graph would like a larger step, and a sliding one a smaller."""
 SAMPLE_OF_AN_EARLY_ROUND = 2048
 """Its few batches draw no more global negatives than this, and each would have to be gathered."""

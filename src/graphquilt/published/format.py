@@ -47,7 +47,9 @@ class Part(Frozen):
     queries: BlobRef | None = None
     """A table like `vectors`, if the run's edges have times."""
     memory: BlobRef | None = None
-    """A table with the same rows, of what only the next night's training needs."""
+    """A table of what only the next night's training needs."""
+    memory_rows: BlobRef | None = None
+    """A table of each vector's row in that. Without it, the rows are the same."""
     superseded: BlobRef | None = None
     """If a refresh shares the part, a table of the rows whose nodes have since changed, moved or gone."""
 
@@ -95,6 +97,7 @@ class Outline(Frozen):
     partition_count: int
     night: int
     row_sample: BlobRef | None = None
+    turn: BlobRef | None = None
     training_temperature: float = TEMPERATURE
     unseen_below: int | None = None
     unseen: BlobRef | None = None
@@ -130,6 +133,8 @@ class Manifest(Frozen):
     """That of the last round of training, and so of the next night's first."""
     row_sample: BlobRef | None = None
     """By which the next night is checked. A run whose edges have no times has none, nor has 0.4."""
+    turn: BlobRef | None = None
+    """The rotation that the vectors have had, and the parts' memory has not."""
     cells: tuple[BlobRef, ...] = ()
     """Only versions 0.3 and 0.4 wrote these, one for each partition."""
     unseen_below: int | None = None

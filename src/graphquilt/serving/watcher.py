@@ -195,8 +195,9 @@ def _needed(run: Run) -> set[BlobRef]:
     manifest = run.manifest
     unread = {
         manifest.row_sample,
+        manifest.turn,
         manifest.unseen,
         *(ref for shard in manifest.shards for ref in (shard.signatures, shard.stamps)),
-        *(part.memory for part in manifest.parts),
+        *(ref for part in manifest.parts for ref in (part.memory, part.memory_rows)),
     }
     return {ref for ref in manifest.refs if ref not in unread}

@@ -103,9 +103,9 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     finished, proposals = embedded.finished, embedded.proposals
     aside, described, placed, ranking, holdout = examined
 
-    turn = None
+    turned = None
     if spec.is_turned:
-        turn = turn_back(returning=joined(graph.recalled.for_turning), addresses=addresses, finished=finished)
+        turned = turn_back(joined(graph.recalled.for_turning), addresses, finished)
     judges = choose_judges(
         volunteers=joined(numbered.volunteers),
         catalogues=joined(numbered.catalogues),
@@ -119,9 +119,8 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         own=described.members,
         keys=described.keys,
         finished=finished,
-        memory=embedded.memory,
         placed=placed,
-        turn=turn,
+        turn=turned.turn if turned else None,
         recent=described.popularity,
         leanings=embedded.leanings,
         addresses=addresses,
@@ -154,7 +153,9 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         signatures=every(directory.signatures),
         stamps=every(checked.stamps),
         queries=every(published.queries),
-        memories=every(published.memory),
+        memories=every(embedded.memory),
+        memory_rows=every(published.memory_rows),
+        turn=turned.kept if turned else None,
         popularity=every(directory.popularity),
         ranking=ranking,
         judges=judges,

@@ -13,14 +13,14 @@ from graphquilt.pipeline.train import continued
 from graphquilt.pipeline.train.alone import train
 from graphquilt.pipeline.train.halo import ask_owners, hand_out, take_in
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
-from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals
 from graphquilt.pipeline.train.stitch import Finished, last_stitch, stitch
+from graphquilt.storage.blobs import BlobRef
 
 
 class Embedded(NamedTuple):
     finished: Lookup[Embedding]
-    memory: Memory
+    memory: BlobRef
     leanings: OwnLeanings | None
     facts: PartitionFacts
     proposals: Proposals

@@ -41,6 +41,8 @@ def write_manifest(
     stamps: Sequence[BlobRef],
     queries: Sequence[BlobRef | None],
     memories: Sequence[BlobRef],
+    memory_rows: Sequence[BlobRef],
+    turn: BlobRef | None,
     popularity: Sequence[BlobRef | None],
     ranking: Ranking,
     judges: Judges,
@@ -70,6 +72,7 @@ def write_manifest(
             vectors=vectors[at],
             queries=queries[at],
             memory=memories[at],
+            memory_rows=memory_rows[at],
         )
         for at in range(len(vectors))
     ]
@@ -101,6 +104,7 @@ def write_manifest(
         partition_count=layout(task.spec).partitions,
         night=night.number,
         row_sample=row_sample,
+        turn=turn,
         parts=tuple(parts),
         popular_as_of=now,
         training_temperature=agreed_temperature(night, proposals),

@@ -32,7 +32,6 @@ from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.publish.unsold import BestScores
 from graphquilt.pipeline.train.leanings import OwnLeanings
-from graphquilt.pipeline.train.memory import Memory
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import SCRATCH, BlobRef
@@ -49,7 +48,7 @@ class Published(Outputs):
     nodes: Kept[BlobRef]
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
-    memory: Kept[BlobRef]
+    memory_rows: Kept[BlobRef]
     listings: Shuffle[Listings]
     places: Lookup[Rows]
     """Each member's row in the part."""
@@ -64,7 +63,6 @@ def publish(
     own: Members,
     keys: Keys,
     finished: Lookup[Embedding],
-    memory: Memory,
     placed: Placed,
     turn: Turn | None,
     recent: Popularity,
@@ -112,7 +110,7 @@ def publish(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
-        memory=memory.write(task, part.order, turn.rotation if turn else None, has_edges),
+        memory_rows=Lookup.write(task, Rows(part.order)).parts[0],
         listings=Shuffle(listings, by_shard),
         places=Lookup.write(task.writing(SCRATCH), Rows(rows)),
         likeness=likeness,

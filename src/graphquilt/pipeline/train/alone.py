@@ -7,7 +7,7 @@ night left them.
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
-from graphquilt.kernels import quantization
+from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
 from graphquilt.method import starts, tuning
@@ -43,7 +43,7 @@ def train(
     owned = graph.arcs.nodes
     if not task.spec.continues:  # It was given only so that no partition is saved before it has been read.
         memory = None
-    codes = memory.codes() if memory else np.empty((0, quantization.WIDTH_8), np.uint8)
+    last_night = memory.table if memory else fixed_point.empty_table(0)
     whole = Subgraph(
         handles=graph.handles,
         arcs=graph.arcs,
@@ -52,20 +52,20 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
-        last_night=codes if memory else None,
+        last_night=last_night if memory else None,
     ).alone()
     if task.spec.keeps_cut:
-        whole = starts.with_controls(whole, codes)
+        whole = starts.with_controls(whole, last_night)
 
     def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        return starts.from_frame(subgraph, codes, seed, anchors_fixed=attempt.recut)
+        return starts.from_frame(subgraph, last_night, seed, anchors_fixed=attempt.recut)
 
     def finish(part: Aligned) -> U8:
         coarse = np.empty((owned, DIMENSION // 2), np.uint8)
         is_new = np.ones(owned, np.bool_)
         if memory and part.subgraph.waiting is not None:
             coarse = memory.shown.copy()
-            is_new = ~quantization.has_direction(codes)
+            is_new = ~fixed_point.has_vector(last_night)
         for rows in in_blocks(part.subgraph.owned[is_new[part.subgraph.owned]]):
             coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
         return coarse

@@ -113,7 +113,7 @@ class _Round:
         strains[rows] = self._strains_of(rows)
         self.awake |= (strains > tuning.STRAIN_OF_FULL_SPEED) & (self._graph.lengths > 0)
         if self._turn > 1:
-            return self._bystanders & ~flags.changed
+            return self._bystanders | flags.changed
         return flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
 
     def _wake_last(self) -> Mask:
@@ -282,4 +282,4 @@ def last_stitch(
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
     leanings = OwnLeanings.in_round(task, with_own(latest, own_latest), graph, neighbours, this.model.table)
     kept = leave_spare(task, halo.to_keep(graph)) if last else None
-    return Ended(embedding, Memory.of(this.model, _shown(memory, progress), poses), leanings, kept)
+    return Ended(embedding, Memory.write(task, this.model, _shown(memory, progress), poses), leanings, kept)

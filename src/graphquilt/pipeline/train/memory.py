@@ -9,12 +9,15 @@ from typing import Annotated, Self
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task
-from graphquilt.kernels import fixed_point, quantization, rotations
-from graphquilt.kernels.columns import F32, I8, I32, U8, Columns, Mask, Width, schema
+from graphquilt.dataflow.transport import read_columns
+from graphquilt.kernels import fixed_point, rotations
+from graphquilt.kernels.columns import F32, I8, U8, Columns, Mask, Width, schema
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import strain, tuning
 from graphquilt.method.model import Model
-from graphquilt.pipeline.history import NEW
+from graphquilt.pipeline.common import Rows
+from graphquilt.pipeline.history import NEW, last_run
+from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.published.format import read_parts
 from graphquilt.settings import DIMENSION
@@ -37,8 +40,12 @@ class Memory(Columns):
         return self.vectors.view(np.int8)
 
     @classmethod
-    def of(cls, model: Model, shown: U8, poses: I8) -> Self:
-        return cls(model.table[: len(shown)].view(np.uint8), shown, poses.view(np.uint8), model.log_z)
+    def write(cls, task: Task, model: Model, shown: U8, poses: I8) -> BlobRef:
+        """As the last round has left it: the next night turns it as the published vectors were."""
+        if task.spec.is_turned and not task.spec.continues:
+            poses[:] = strain.UNKNOWN  # That turn is large, and too little of a pose is kept to turn it.
+        memory = cls(model.table[: len(shown)].view(np.uint8), shown, poses.view(np.uint8), model.log_z)
+        return Lookup.write(task, memory).parts[0]
 
     @classmethod
     def recall(cls, task: Task, history: Whereabouts, published: U8) -> tuple[Self, Mask]:
@@ -48,20 +55,7 @@ class Memory(Columns):
         Also returns whether each still shows the row that was published.
         """
         table = fixed_point.from_codes(published)
-        assert task.spec.previous is not None
-        numbers = np.unique(history.tables[history.rows != NEW]).tolist()
-        parts = read_parts(task.blobs, task.spec.previous, numbers)
-        refs = {
-            at: part.memory for at, part in parts.items() if part.memory and task.spec.can_use(part.memory)
-        }
-        is_known = np.isin(history.tables, list(refs))
-        if is_known.any():
-            # Any row does for the others.
-            picks = np.where(is_known, np.arange(len(table)), is_known.argmax())
-            tables = np.searchsorted(list(refs), history.tables[picks]).astype(np.int32)
-            found = Lookup(task.blobs, list(refs.values()), cls).gather(tables, history.rows[picks])
-        else:
-            found = cls(*(np.zeros((len(table), *each.row_shape), each.dtype) for each in schema(cls)))
+        found, is_known = cls._read(task, history)
         lacking = ~is_known | (fixed_point.cosines(found.table, table) <= tuning.NEAR_ENOUGH)
         found.table[lacking] = table[lacking]
         found.poses.view(np.int8)[lacking] = strain.UNKNOWN
@@ -70,18 +64,31 @@ class Memory(Columns):
         found.shown[lagging] = fixed_point.as_coarse(found.table[lagging])
         return found, ~lagging
 
-    def write(self, task: Task, order: I32, rotation: F32 | None, has_edges: Mask) -> BlobRef:
-        """In this order, and turned as the published vectors were. Shown rows follow when they lag."""
-        memory = self.take(order)
-        if rotation is not None:
-            rotations.turn_table(memory.table, has_edges[order], rotation)
-            if not task.spec.continues:  # That turn is large, and too little of a pose is kept to turn it.
-                memory.poses.view(np.int8)[:] = strain.UNKNOWN
-        [part] = Lookup.write(task, memory).parts
-        return part
-
-    def codes(self) -> U8:
-        """The vectors as eight-bit codes. A node without one has no direction."""
-        codes = fixed_point.as_codes(self.table)
-        quantization.parts(codes)[1][~fixed_point.has_vector(self.table)] = 0
-        return codes
+    @classmethod
+    def _read(cls, task: Task, history: Whereabouts) -> tuple[Self, Mask]:
+        """Also returns which nodes have a memory. Any row does for the others."""
+        assert task.spec.previous is not None
+        numbers, turn = np.unique(history.tables[history.rows != NEW]).tolist(), last_run(task).turn
+        parts = {
+            at: (part.memory, part.memory_rows)
+            for at, part in read_parts(task.blobs, task.spec.previous, numbers).items()
+            if part.memory and task.spec.can_use(*filter(None, [part.memory, part.memory_rows, turn]))
+        }
+        is_known = np.isin(history.tables, list(parts))
+        if not is_known.any():
+            blanks = (np.zeros((len(is_known), *each.row_shape), each.dtype) for each in schema(cls))
+            return cls(*blanks), is_known
+        picks = np.where(is_known, np.arange(len(is_known)), is_known.argmax())
+        tables, rows = (
+            np.searchsorted(list(parts), history.tables[picks]).astype(np.int32),
+            history.rows[picks],
+        )
+        memories, orders = zip(*parts.values(), strict=True)
+        if all(orders):
+            rows = Lookup(task.blobs, orders, Rows).gather(tables, rows).rows
+        found = Lookup(task.blobs, memories, cls).gather(tables, rows)
+        if turn:  # Shown rows follow when they lag.
+            rotations.turn_table(
+                found.table, history.returning, read_columns(task.blobs, Turn, [turn]).rotation
+            )
+        return found, is_known

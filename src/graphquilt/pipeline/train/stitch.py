@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Refused, Shuffle, Task, step
+from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, step
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8, I32, U8, Mask
 from graphquilt.kernels.randomness import derive
@@ -27,6 +27,7 @@ from graphquilt.pipeline.train.halo import gather_model
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
+from graphquilt.storage.blobs import BlobRef
 
 
 class Attempt(NamedTuple):
@@ -75,7 +76,7 @@ class Stitched(Outputs):
 
 class Finished(Outputs):
     embedding: Lookup[Embedding]
-    memory: Memory
+    memory: Kept[BlobRef]
     leanings: OwnLeanings
 
 
@@ -122,9 +123,8 @@ def last_stitch(
     if isinstance(embedding, Refused):
         return embedding
     leanings = OwnLeanings.in_round(task, latest.rows if latest else None, graph, neighbours, model.table)
-    return Finished(
-        embedding, Memory.of(model, own.codes, strain.poses(model.table, graph.handles, graph.arcs)), leanings
-    )
+    poses = strain.poses(model.table, graph.handles, graph.arcs)
+    return Finished(embedding, Memory.write(task, model, own.codes, poses), leanings)
 
 
 def _objective(
