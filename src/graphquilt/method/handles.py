@@ -70,7 +70,7 @@ def _by_grade(values: F32, handles: I64) -> F32:
 
 
 def by_grade(values: F32, handles: I64) -> F32:
-    return _by_grade(values, np.require(handles, np.int64, "CW").reshape(-1)).reshape(np.shape(handles))
+    return _by_grade(values, np.require(handles, np.int64, ["C", "W"]).reshape(-1)).reshape(np.shape(handles))
 
 
 def degrees(handles: I64) -> F32:

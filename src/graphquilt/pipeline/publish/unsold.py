@@ -3,7 +3,7 @@
 A node is *unsold* if it has edges, but none of a relation by which other types lead to its own. Its bias has
 no popularity in it, so it would be in no list, and never sell. The run makes the exact lists of some random
 sources, the *judges*, and finds the lift at which unsold nodes take a small share of the places. That share
-is so steep in the lift that no approximation of a list will do.
+is so steep in the lift that no approximation of a list will do, though a judge's query may be rounded.
 
 The lift may be negative: an unsold node lies at the very centre of its category, and where tastes within that
 hardly differ, it is nearer to every source than the nodes that sell.
