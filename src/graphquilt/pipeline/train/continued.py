@@ -113,7 +113,8 @@ class _Round:
         strains[rows] = self._strains_of(rows)
         self.awake |= (strains > tuning.STRAIN_OF_FULL_SPEED) & (self._graph.lengths > 0)
         if self._turn > 1:
-            return self._bystanders | flags.changed
+            # A new market gains a step by it. A node with few edges would swap places with its neighbours.
+            return np.where(flags.changed, self._graph.lengths > stitching.FEW, self._bystanders)
         return flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
 
     def _wake_last(self) -> Mask:
