@@ -11,7 +11,7 @@ from graphquilt.inputs.snapshot import take_snapshot
 from graphquilt.kernels import quantization
 from graphquilt.kernels.linalg import unit
 from graphquilt.method import gate, handles
-from graphquilt.pipeline.publish.turning import Turn
+from graphquilt.pipeline.common import Turn
 from graphquilt.pipeline.train import stitch
 from graphquilt.settings import InputSettings
 from support.damages import SPOILS, spoiled_at_the_end

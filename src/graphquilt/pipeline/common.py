@@ -11,6 +11,7 @@ from typing import Annotated, TypeVar
 import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Shuffle
+from graphquilt.kernels import rotations
 from graphquilt.kernels.columns import F32, I32, I64, U8, Columns, Mask, Weights, Width
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import bounds_of
@@ -21,6 +22,7 @@ from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LINKS
 from graphquilt.method.partitioning import BIDS
 from graphquilt.method.signatures import Signatures
+from graphquilt.settings import DIMENSION
 
 T = TypeVar("T", bound=Columns)
 
@@ -105,6 +107,14 @@ def _seals(codes: I32, biases: I32) -> I32:
             total += np.uint64(keys[k]) * np.uint64(words[row, k])
         seals[row] = mix(mix(0, biases[row]), total) >> 32  # type: ignore[arg-type]
     return seals
+
+
+class Turn(Columns):
+    rotation: Annotated[F32, Width(DIMENSION)]
+
+    def apply(self, codes: U8, has_edges: Mask) -> None:
+        """A node without edges was not trained, and so has not turned with the others."""
+        rotations.turn_codes(codes, has_edges, self.rotation)
 
 
 class Links(Columns):

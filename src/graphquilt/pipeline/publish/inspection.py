@@ -16,11 +16,10 @@ from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
 from graphquilt.kernels import rotations
 from graphquilt.kernels.columns import I32, U8, Mask
 from graphquilt.method import gate
-from graphquilt.pipeline.common import Addresses, Embedding, Rows, look_up
+from graphquilt.pipeline.common import Addresses, Embedding, Rows, Turn, look_up
 from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.published.format import gather_codes
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef

@@ -4,27 +4,15 @@ Nothing holds the space still during the stitch, and it turns by a few degrees. 
 night, so within weeks no vector would be like its first.
 """
 
-from typing import Annotated
-
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Task, step
 from graphquilt.dataflow.transport import write_columns
-from graphquilt.kernels import quantization, rotations
-from graphquilt.kernels.columns import F32, U8, Columns, Mask, Width
+from graphquilt.kernels import quantization
 from graphquilt.method import procrustes
-from graphquilt.pipeline.common import Addresses, Embedding, by_number
+from graphquilt.pipeline.common import Addresses, Embedding, Turn, by_number
 from graphquilt.pipeline.returning import Returning
-from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef
-
-
-class Turn(Columns):
-    rotation: Annotated[F32, Width(DIMENSION)]
-
-    def apply(self, codes: U8, has_edges: Mask) -> None:
-        """A node without edges was not trained, and so has not turned with the others."""
-        rotations.turn_codes(codes, has_edges, self.rotation)
 
 
 class Turned(Outputs):

@@ -17,6 +17,7 @@ from graphquilt.pipeline.common import (
     Owners,
     Rows,
     Signed,
+    Turn,
     locate,
 )
 from graphquilt.pipeline.imprints import Sample
@@ -29,7 +30,6 @@ from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import Damage
 from graphquilt.pipeline.publish.judges import Judges
 from graphquilt.pipeline.publish.members import Members
-from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.publish.unsold import BestScores
 from graphquilt.pipeline.train.leanings import OwnLeanings
 from graphquilt.published.directory import Buckets, Entries

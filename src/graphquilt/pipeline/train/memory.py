@@ -15,9 +15,8 @@ from graphquilt.kernels.columns import F32, I8, U8, Columns, Mask, Width, schema
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import strain, tuning
 from graphquilt.method.model import Model
-from graphquilt.pipeline.common import Rows
+from graphquilt.pipeline.common import Rows, Turn
 from graphquilt.pipeline.history import NEW, last_run
-from graphquilt.pipeline.publish.turning import Turn
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.published.format import read_parts
 from graphquilt.settings import DIMENSION
