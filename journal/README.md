@@ -186,6 +186,7 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [Kernels that cannot go stale](kernels-that-cannot-go-stale.md) | What the cache of machine code is keyed on |
 | [Plainer kernels and readers](plainer-kernels-and-readers.md) | What was taken out, what a library could not replace, and the folders `published` and `tools` |
+| [Where the lines are](where-the-lines-are.md) | What folding and sharing took out, what gained nothing, and the features that make up the rest |
 | [The run as a typed dataflow](the-typed-dataflow.md) | How steps are declared |
 | [A plainer driver](a-plainer-driver.md) | Tasks that are assigned and withdrawn; what went and what stays; clearing up after a killed driver |
 | [The cold review](the-cold-review.md) | A stranger's verdict and six conditions; the driver's state and words; what we declined |
