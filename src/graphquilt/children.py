@@ -9,7 +9,6 @@ import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import Final
 
@@ -148,7 +147,6 @@ def keep_freed_memory() -> None:
         mallopt(_M_TRIM_THRESHOLD, 1 << 30)
 
 
-@cache
 def boot_id() -> str:
     """It differs for each machine, and after each start of one."""
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
