@@ -42,6 +42,8 @@ class LostRows(Frozen):
     gone: int
     least_share: float
     """The lowest rate of loss that could cost so many by chance."""
+    rows: float = 0
+    """About how many rows the pairs that are gone stand for."""
 
 
 class LostDay(Frozen):
@@ -53,6 +55,8 @@ class LostDay(Frozen):
     share: float
     count: int
     """Of rows, or of sampled pairs."""
+    rows: float = 0
+    """About how many rows that is."""
 
 
 class RepeatedDay(Frozen):
@@ -123,6 +127,13 @@ class Overlap(Frozen):
     rewritten: Rewritten | None = None
     common: CommonDays | None = None
     """This is None if the runs have no day in common."""
+
+    def without_losses_of(self, rows: int) -> "Overlap":
+        """Of at most so many rows."""
+        losses = {name: getattr(self, name) for name in ("lost", "emptied", "changed")}
+        return self.model_copy(
+            update={name: None for name, loss in losses.items() if loss and 0 < loss.rows <= rows}
+        )
 
     @property
     def gravity(self) -> float:

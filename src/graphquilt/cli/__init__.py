@@ -15,7 +15,18 @@ import typer
 # Otherwise importing NumPy starts a thread for each core, and each spins for a tenth of a second.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from graphquilt.cli import analysis, backups, cluster, graphs, reading, runs, searching, serving, tools
+from graphquilt.cli import (
+    analysis,
+    backups,
+    cluster,
+    erasing,
+    graphs,
+    reading,
+    runs,
+    searching,
+    serving,
+    tools,
+)
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 
 _BAD_PATH = FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError, PermissionError
@@ -54,6 +65,7 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
         runs.rollback,
         runs.pin,
         runs.unpin,
+        erasing.erase,
         runs.verify,
     ],
     "Reading": [reading.export, reading.outputs, searching.recommend, searching.similar, serving.serve],

@@ -1,11 +1,12 @@
 """The commands `backup` and `restore`, for a folder or a bucket, and `upgrade`."""
 
+from functools import partial
 from typing import TYPE_CHECKING, Annotated, Final
 
 from typer import Argument, Option, echo
 
 from graphquilt.cli.options import HomeOption
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 
 if TYPE_CHECKING:
@@ -34,7 +35,9 @@ def backup(
     from graphquilt.runs import backups
 
     target = Home(place)
-    _announce(backups.back_up(home, target, allow_missing=allow_missing), f"Backed up to {target.location}")
+    note = partial(_note_backup, home, target, is_new=True)
+    copied = backups.back_up(home, target, allow_missing=allow_missing, before_copying=note)
+    _announce(copied, f"Backed up to {target.location}")
 
 
 def restore(
@@ -48,8 +51,24 @@ def restore(
 
     copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole, say=echo)
     _announce(copied, f"Restored {home.location}")
+    _note_backup(Home(home.location), Home(backup), is_new=False)
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
+    if moment := copied.erased_as_of:
+        echo(
+            f"The list of erased nodes is the backup's, as of {moment}. Repeat any later `graphquilt erase`."
+        )
+
+
+def _note_backup(home: Home, backup: Home, *, is_new: bool) -> None:
+    """A home that is a backup itself would lose its seal."""
+    from graphquilt.runs import backups, erasing
+
+    try:
+        if home.top().get(backups.SEAL_FILE) is None:
+            erasing.note_backup(home, backup.location, is_new=is_new)
+    except GraphquiltError as error:
+        echo(f"warning: `graphquilt erase --status` will not know of {backup.location}: {error}", err=True)
 
 
 def _announce(copied: "Copied", what: str) -> None:

@@ -126,6 +126,8 @@ def restore(
     from graphquilt.cluster.restore import restore
 
     echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss).number}.")
+    if accept_loss:
+        echo("Repeat any `graphquilt erase` that is later than the last in `erase --status`.")
 
 
 @app.command()

@@ -14,6 +14,8 @@ class Debt(Frozen):
     """The same night, by the clock of whoever submitted it."""
     today: int | None = None
     """The run's own night. It is None if the newest edge is to say."""
+    forgotten: str = ""
+    """The digest of the erased nodes of which the vectors that it continues have no trace."""
 
     def began(self, today: int) -> int:
         return today if self.since is None else min(self.since, today)

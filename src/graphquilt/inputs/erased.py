@@ -21,6 +21,7 @@ from pydantic import ConfigDict
 
 from graphquilt.inputs.values import cast_or_null, matching
 from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.grouping import grouped
 
@@ -131,6 +132,26 @@ class Erased(Frozen):
         """There are several keys only if another home's backup has been restored here."""
         by_key = grouped(((each.type, each.key), each.hashes) for each in self.erasures)
         return [_Sieve.of(type, key, b"".join(hashes)) for (type, key), hashes in by_key.items()]
+
+
+class Pinned(NamedTuple):
+    """The list as part of a snapshot."""
+
+    digest: str
+    before: str
+    """That of the run that was current. The checks are told how many rows have been erased since."""
+    blob: BlobRef
+
+    def read(self, blobs: Blobs) -> tuple[Erased, Erased]:
+        """All the erasures, and the new ones. A process keeps the last that it has read."""
+        if (found := _last_read.get(key := (self.digest, self.before))) is None:
+            erased = Erased.model_validate_json(bytes(blobs.read_sections([(self.blob, 0)])[0]))
+            _last_read.clear()
+            _last_read[key] = found = erased, erased.since(self.before)
+        return found
+
+
+_last_read: dict[tuple[str, str], tuple[Erased, Erased]] = {}
 
 
 def add(catalog: Catalog, type: str, ids: pa.Array) -> Erased:

@@ -1,5 +1,7 @@
 """Reading the rows of one split, counting those that are bad, and refusing a table that has too many."""
 
+import operator
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from typing import NamedTuple
@@ -7,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pydantic
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
@@ -36,6 +39,8 @@ class Tally(Frozen):
     had_edges: bool = False
     """Whether any rows were edges, be they bad or left out."""
     declared: Declared = Declared()
+    erased: dict[str, int] = pydantic.Field(default_factory=dict, exclude_if=operator.not_)
+    """By relation, the rows that were left out for nodes erased since the last run. Listed nodes have ""."""
 
     def describe(self) -> str:
         return f"{self.skipped:,} of the {self.rows:,} rows of {self.table}, such as {self.example}"
@@ -67,11 +72,19 @@ def read_split(
 
 
 def read_excerpt(blobs: Blobs, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:
-    return checked_rows(excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated)
+    erased, new = excerpt.erased.read(blobs) if excerpt.erased else (None, None)
+    return checked_rows(
+        excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated, erased=erased, counted=new
+    )
 
 
 def checked_rows(
-    read: ReadRange, excerpt: Excerpt, *, keeps_undated: bool = False, erased: Erased | None = None
+    read: ReadRange,
+    excerpt: Excerpt,
+    *,
+    keeps_undated: bool = False,
+    erased: Erased | None = None,
+    counted: Erased | None = None,
 ) -> CheckedRows:
     """With `keeps_undated`, a row that has no usable time is within the window, and is not bad."""
     name = excerpt.file.name
@@ -117,6 +130,11 @@ def checked_rows(
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
     if erased and (are_erased := _touching(erased, columns, excerpt)).any():
+        if counted:
+            gone = {name: each.filter(are_erased) for name, each in columns.items()}
+            relations = gone.get("relation", pa.repeat("", int(are_erased.sum())))
+            counts = relations.filter(_touching(counted, gone, excerpt)).value_counts().to_pylist()
+            tally = tally.model_copy(update={"erased": {each["values"]: each["counts"] for each in counts}})
         columns = {
             name: values.finished(pa.chunked_array([each.filter(~are_erased)]))
             for name, each in columns.items()
@@ -225,7 +243,8 @@ def by_table(tallies: Iterable[Tally]) -> list[Tally]:
             either = {
                 name: getattr(earlier, name) or getattr(tally, name) for name in ("example", "had_edges")
             }
-            tally = tally.model_copy(update=counts | either)
+            erased = dict(Counter(earlier.erased) + Counter(tally.erased))
+            tally = tally.model_copy(update=counts | either | {"erased": erased})
         sums[tally.table] = tally
     return list(sums.values())
 

@@ -17,7 +17,7 @@ from itertools import accumulate
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
 from graphquilt.inputs.blanking import blanked
-from graphquilt.inputs.erased import Erased
+from graphquilt.inputs.erased import Erased, Pinned
 from graphquilt.inputs.files import (
     FileKind,
     InputFile,
@@ -80,6 +80,8 @@ def take_snapshot(
     only: Set[tuple[str, str]] | None = None,
     *,
     keeps_undated: bool = False,
+    erased: Erased | None = None,
+    erased_before: str = "",
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 
@@ -108,8 +110,14 @@ def take_snapshot(
     ]
     of_tables = Counter(files[ranges[0].file].table.name for ranges in divided)
 
+    dropped = None
+    if erased:
+        dropped = Pinned(
+            erased.digest, erased_before, blobs.put_sections(space, [erased.model_dump_json().encode()])
+        )
+
     def excerpt(rows: RowRange) -> Excerpt:
-        return _excerpt(files[rows.file], pinned[rows.file], rows)
+        return _excerpt(files[rows.file], pinned[rows.file], rows, dropped)
 
     sections, identities = [], []
     for ranges in divided:  # One at a time, since a split takes ten times the room of its section.
@@ -118,11 +126,14 @@ def take_snapshot(
         sections.append(split.model_dump_json(exclude_defaults=True).encode())
         identities.append(split.identity)
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
+    copies += [dropped.blob] if dropped else []
     sections += json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
     pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, originals, strict=True)}
     known = (
         KnownFile.of(file, pin_of.get((file.table, file.source.name))) for file in listed if file.source.stamp
     )
+    if erased:  # A copy has the rows that are left out, and the metadata of text quotes some ids.
+        known = (each for each in known if not (each.copy or each.metadata.delimiter))
     tables = dict.fromkeys(file.table for file in files)
     origins = tuple(Origin(table.location, canonical(table.location), table.versions) for table in tables)
     timed = [file.table.settings for file in files if "time" in file.binding]
@@ -146,6 +157,9 @@ def take_snapshot(
         since=_widest([settings.since for settings in timed], min),
         until=_widest([settings.until for settings in timed], max),
         where=conditions_of(graph, settings),
+        erased=dropped.digest if dropped else "",
+        erased_before=erased_before,
+        erased_list=dropped.blob if dropped else None,
     )
 
 
@@ -352,7 +366,7 @@ def _written(files: Sequence[BoundFile]) -> int:
     return max(times) if all(times) else 0
 
 
-def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
+def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange, erased: Pinned | None = None) -> Excerpt:
     metadata = file.metadata
     start, stop = span_of(rows.blocks)
     return Excerpt(
@@ -362,6 +376,7 @@ def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange) -> Excerpt:
         file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,
         tested=file.tested,
+        erased=erased,
         blocks=rows.blocks,
         deleted={at: file.deleted[at] for at in rows.blocks if at in file.deleted},
         pages={

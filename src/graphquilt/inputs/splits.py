@@ -8,7 +8,7 @@ import operator
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise, takewhile
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -17,6 +17,7 @@ from pydantic import Field, TypeAdapter
 
 from graphquilt.inputs import schema
 from graphquilt.inputs.deletions import Deleted
+from graphquilt.inputs.erased import Pinned
 from graphquilt.inputs.files import Block, InputFile, Page
 from graphquilt.inputs.spans import Window
 from graphquilt.settings import Frozen, InputSettings
@@ -77,6 +78,9 @@ class Snapshot(Frozen):
     """The tables' conditions."""
     erased: str = ""
     """The digest of the list of erased nodes whose rows it leaves out."""
+    erased_before: str = ""
+    erased_list: BlobRef | None = None
+    """These three are its excerpts' `Pinned`."""
 
 
 class Declared(Frozen):
@@ -114,6 +118,7 @@ class Excerpt(Frozen):
     """By column, one that starts shortly before the first row."""
     tested: tuple[schema.Field, ...] = Field((), exclude_if=operator.not_)
     """The columns of the settings' `where`, if that applies to this file."""
+    erased: Pinned | None = None
 
     def present_rows(self) -> NDArray[np.bool_]:
         """Which of the rows have not been deleted."""
@@ -147,8 +152,9 @@ class Split(Frozen):
 
     @property
     def identity(self) -> Identity:
-        apart = {"settings": {"since", "until"}, "file": {"extents"}}
+        apart: dict[str, Any] = {"settings": {"since", "until"}, "file": {"extents"}, "erased": True}
         text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}, "of_its_table": True})
+        text += erased.digest if (erased := self.excerpts[0].erased) else ""
         is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
         digest = xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned
         return Identity(digest, Window.of(self.excerpts[0].settings))

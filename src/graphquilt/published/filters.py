@@ -68,6 +68,7 @@ class Given(NamedTuple):
     presumed: pa.Array | None = None
     """If the run cannot be asked, the ids that it is taken to have."""
     text: Text | None = None
+    may_all_be_unknown: bool = False
 
     def read(self, blobs: Blobs | None = None, catalog: Catalog | None = None) -> Iterator[UsableIds]:
         """In this process. A mistake may be raised only after the last."""
@@ -100,7 +101,7 @@ class Given(NamedTuple):
     def _judged(self, all_rows: Iterable[CheckedRows], enough: float) -> Iterator[UsableIds]:
         tallies: list[Tally] = []
         relations: set[str] = set()
-        is_sound, count = False, 0
+        is_sound, count = self.may_all_be_unknown, 0
         for rows in all_rows:
             found = self._checked(rows)
             tallies.append(found.tally)

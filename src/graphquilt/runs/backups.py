@@ -61,6 +61,8 @@ class Copied(NamedTuple):
     """How many blobs the copy needs and lacks."""
     generation: str
     catalog: State
+    erased_as_of: str = ""
+    """The time of its list of erased nodes, if a restore found no catalog whose own list it could keep."""
 
 
 class _OvertakenError(Exception):
@@ -80,7 +82,13 @@ class _Moment:
         return {key: entry for key, entry in self._entries.items() if key.startswith(prefix)}
 
 
-def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
+def back_up(
+    home: Home,
+    backup: Home,
+    *,
+    allow_missing: bool = False,
+    before_copying: Callable[[], None] = lambda: None,
+) -> Copied:
     """The backup is itself a home. Runs and readers may go on meanwhile."""
     _require_no_cluster(home, backup)
     home.storage.require_readable()
@@ -96,6 +104,7 @@ def back_up(home: Home, backup: Home, *, allow_missing: bool = False) -> Copied:
     home.storage.require_whole()
     _check_seal(home, state, allow_missing=allow_missing)
     excused = partial(_done_without, home.storage.blobs())
+    before_copying()
     copied = _copy_and_switch(home, backup, [generations.FIRST], excused, allow_missing=allow_missing)
     crash_point("before-the-seal")
     _put_seal_on(Home(backup.location, generation=copied.generation), copied.catalog)
@@ -128,12 +137,16 @@ def restore(
         say(found)
     home.storage.make_top()
     earlier = generations.lineage(home.top())
+    erased_as_of = _time(state.changed or state.written or 0)
+    with suppress(GraphquiltError):
+        _read_catalog(Home(home.location, generation=earlier[-1]))
+        erased_as_of = ""
     copied = _copy_and_switch(backup, home, earlier, _never_copied, allow_missing=allow_missing)
     restored = Home(home.location, generation=copied.generation)
     with generations.after_the_switch(), closing(restored.storage.new_log()) as catalog:
         restores.after_the_switch(restored, catalog)
         restored.storage.record_the_notes_time()
-    return copied
+    return copied._replace(erased_as_of=erased_as_of)
 
 
 def _how_far_it_goes(copy: Home, state: State) -> str:

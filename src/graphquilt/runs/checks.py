@@ -30,6 +30,8 @@ _MOVED_PER_DRIFT: Final = 0.25
 """The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
 _LEAST_COMPARABLE: Final = 0.75
 """With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
+_SAMPLED_PER_ERASED: Final = 2
+"""A sample may make the loss of erased rows look so much larger."""
 _SAME_END_SECONDS: Final = 3600
 """A night that is corrected may lose its last few edges."""
 
@@ -83,14 +85,19 @@ def _common_days(tonight: Census, relation: str) -> CommonDays | None:
 
 
 def _expired(tonight: Census, relation: str, kind: str, nodes: int) -> float:
-    """Of the relation's `nodes` of that type, the most that can have had only rows that left a window."""
-    common = _common_days(tonight, relation)
+    """Of the relation's `nodes` of that type, the most that can have had only expired or erased rows."""
+    common, erased = _common_days(tonight, relation), _erased(tonight, relation)
     if not common or not (share := common.expired_nodes.get(short_name(kind))):
-        return 0
+        return min(erased, nodes)
     sampled = common.sampled_nodes.get(short_name(kind), nodes)
     if sampled < nodes:
         share += _STANDARD_ERRORS * math.sqrt(share * (1 - share) * (1 / sampled - 1 / nodes))
-    return min(share, 1) * nodes
+    return min(share * nodes + erased, nodes)
+
+
+def _erased(tonight: Census, relation: str) -> int:
+    """How many rows it lacks because `erase` has named their nodes since the run that it is compared with."""
+    return sum(with_short_names(table.erased).get(short_name(relation), 0) for table in tonight.tables)
 
 
 def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
@@ -98,7 +105,7 @@ def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         expired = sum(
             _expired(tonight, name, kind, each.get(kind, 0)) for name, each in before.connected.items()
         )
-        what = f"nodes of type {_quoted(kind)}"
+        what, expired = f"nodes of type {_quoted(kind)}", expired + _erased(tonight, "")
         yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0), expired=expired)
     for relation, by_type in tonight.connected.items():
         for kind, count in before.connected.get(relation, {}).items():
@@ -112,7 +119,13 @@ def _fewer_edges(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         common = _common_days(tonight, relation)
         if not common or common.rows < (1 - limits.max_shrink) * common.rows_before:
             what = f"edges of relation {_quoted(relation)}"
-            yield from _shrinkage(what, limits, before=count, after=tonight.edges.get(relation, 0))
+            yield from _shrinkage(
+                what,
+                limits,
+                before=count,
+                after=tonight.edges.get(relation, 0),
+                expired=_erased(tonight, relation),
+            )
 
 
 def _shrinkage(
@@ -223,6 +236,7 @@ def _dated_rows(tonight: Census, before: Census, limits: CheckSettings) -> Itera
         declared = _declared_turnover(relation, limits)
         may_go = (limits.max_shrink if declared is None else declared) == 1
         if overlap := tonight.overlaps.get(short_name(relation)):
+            overlap = overlap.without_losses_of(_SAMPLED_PER_ERASED * _erased(tonight, relation))
             yield from reasons(overlap, _quoted(relation), declared, limits)
         elif not may_go and (behind := _behind(tonight, before, short_name(relation))):
             yield f"a table's newest edge of relation {_quoted(relation)} is older than before, by {behind}"

@@ -15,13 +15,27 @@ def debt_of(run: RunRecord, previous: RunRecord, others: Iterable[RunRecord]) ->
     today, last = _night_in_advance(run), _night_of(previous)
     if owes(previous):
         before = previous.spec.debt
-        return Debt(is_owed=True, since=before.began(last), noticed=before.noticed, today=today)
+        return Debt(
+            is_owed=True,
+            since=before.began(last),
+            noticed=before.noticed,
+            today=today,
+            forgotten=forgotten(previous),
+        )
     tried = [each for each in others if previous.order < each.order < run.order and not each.terms.backfill]
     nights = [_night_in_advance(each) if each.is_resumable else _night_of(each) for each in tried]
     nights += [each.spec.debt.since for each in tried]
     since = min((max(night, last) for night in nights if night is not None), default=None)
     noticed = min(_submitted(each) for each in [run, *tried])
-    return Debt(since=since, noticed=noticed, today=today)
+    is_owed = run.spec.snapshot.erased != forgotten(
+        previous
+    )  # Their rows may have expired, and not their trace.
+    return Debt(is_owed=is_owed, since=since, noticed=noticed, today=today, forgotten=forgotten(previous))
+
+
+def forgotten(run: RunRecord) -> str:
+    """The digest of the erased nodes of which its vectors have no trace."""
+    return run.spec.debt.forgotten if run.spec.continues else run.spec.snapshot.erased
 
 
 def is_due(run: RunRecord, debt: Debt) -> bool:

@@ -251,6 +251,11 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     if unrelated and run.state == "running" and not run.facts and new_start(ledger, run):
         unrelated = None
     ours = replace(_figures(ledger, run), unrelated=unrelated)
+    snapshot = run.spec.snapshot
+    has_new_erasures = other.spec.snapshot.erased == snapshot.erased_before != snapshot.erased
+    if ours.census and not has_new_erasures:  # The cache has kept an earlier night's counts.
+        tables = [each.model_copy(update={"erased": {}}) for each in ours.census.tables]
+        ours = replace(ours, census=ours.census.model_copy(update={"tables": tables}))
     if run.forgot:
         ours = replace(
             ours, drift=None if run.has_jumped_in_place else ours.drift, drift_by_type={}, moved={}

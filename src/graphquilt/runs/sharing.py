@@ -57,9 +57,10 @@ def still_there(blobs: Blobs, cached: list[BlobRef], absent: Collection[str] = (
 
 
 def lists_of(run: RunRecord) -> list[BlobRef]:
-    """A complete run keeps these two of its snapshot, from which its steps learn what it has read."""
+    """A complete run keeps these of its snapshot, from which its steps learn what it has read."""
     snapshot = run.spec.snapshot
-    return [snapshot.listing, snapshot.known_files] if run.has_vectors and snapshot.known_files else []
+    lists = snapshot.listing, snapshot.known_files, snapshot.erased_list
+    return list(filter(None, lists)) if run.has_vectors and snapshot.known_files else []
 
 
 def by_space(blobs: Blobs, runs: Iterable[RunRecord]) -> dict[str, list[BlobRef]]:

@@ -27,6 +27,7 @@ from graphquilt.errors import (
     tells_of_a_full_disk,
 )
 from graphquilt.home.config import Config
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
@@ -397,6 +398,10 @@ class Submitter:
         only: _Files | None = None,
     ) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
+        erased, current = Erased.read(self._ledger.catalog), self._ledger.current()
+        before = current.spec.snapshot.erased if current else ""
+        if earlier:  # The list is part of a run's input. Readers hide whatever was erased later.
+            erased, before = erased.until(earlier.erased), earlier.erased_before
         snapshot = take_snapshot(
             source.graph,
             self._blobs,
@@ -408,6 +413,8 @@ class Submitter:
             None,
             earlier,
             only,
+            erased=erased,
+            erased_before=before,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
@@ -533,7 +540,9 @@ class Submitter:
         has_same_names = old.origins or snapshot.source == old.source  # The tasks' results name the tables.
         if not has_same_names or _outline(snapshot) != _outline(old):
             raise GraphquiltError(f"the snapshot of run {record.id} is lost: use a new run ID")
-        snapshot = old.model_copy(update={"listing": snapshot.listing, "known_files": snapshot.known_files})
+        snapshot = old.model_copy(
+            update={name: getattr(snapshot, name) for name in ("listing", "known_files", "erased_list")}
+        )
         refs = snapshot_blobs(self._blobs, snapshot)
         if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
@@ -572,7 +581,7 @@ def continuing(ledger: Ledger, run: RunRecord, start: promotion.Start) -> Record
 
 def _outline(snapshot: Snapshot) -> tuple[object, ...]:
     """What two snapshots of one input have in common, wherever they lie."""
-    return snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows
+    return snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows, snapshot.erased
 
 
 def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:

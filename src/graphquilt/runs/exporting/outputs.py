@@ -55,6 +55,8 @@ class Output(Frozen):
     newest_edge: str | None = None
     erased: str = ""
     """The digest of a list of erased nodes, of which its files have no id."""
+    forgotten: str = ""
+    """Likewise, of which they have no trace either."""
     with_run: bool = False
     after_rollback: bool = False
     state: OutputState = "writing"

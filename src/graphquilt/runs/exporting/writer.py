@@ -29,6 +29,7 @@ from graphquilt.published.export.table import TableJob
 from graphquilt.published.export.tasks import Action, ExportTask, Given, Mark, PerformAll, Written
 from graphquilt.published.format import Manifest
 from graphquilt.published.overlay import read_contents
+from graphquilt.runs import forgetting
 from graphquilt.runs.exporting.outputs import Output, Outputs, Recorded, output_key
 from graphquilt.runs.exporting.records import ExportRecord, NotDueError
 from graphquilt.runs.ledger import Ledger, run_key
@@ -83,8 +84,9 @@ class Writer:
             export,
             digest=run.facts.digest,
             forgot=run.forgot,
-            writer=children.own_name(),
             erased=known,
+            forgotten=forgetting.forgotten(run),
+            writer=children.own_name(),
             **run.dates,
         )
         self.is_recorded = not export.options.is_for_suspects

@@ -1,0 +1,115 @@
+"""The command `erase`."""
+
+import json
+import time
+from functools import partial
+from typing import Annotated, Any
+
+from typer import Argument, Option, echo
+
+import graphquilt
+from graphquilt.cli.options import HomeOption, JsonOption, input_flags, input_settings, open_ledger
+from graphquilt.errors import UsageError
+from graphquilt.home import Home
+from graphquilt.settings import InputSettings
+
+
+@input_flags("column", "csv_header", "csv_delimiter")
+def erase(
+    home: HomeOption,
+    type: Annotated[str | None, Argument(help="The type of the nodes.")] = None,
+    ids: Annotated[
+        str | None, Option(metavar="FILE", help="Their ids: one on a line, or a table with the column id.")
+    ] = None,
+    status: Annotated[bool, Option("--status", help="List all that may still hold erased nodes.")] = False,
+    as_json: JsonOption = False,
+    **flags: Any,
+) -> None:
+    """Hide some nodes from all readers at once, and leave their rows out of later runs. This is for good."""
+    if status and not (type or ids):
+        _print_status(Home(home.location, is_reader=True), as_json=as_json)
+    elif type and ids and not (status or as_json):
+        # Nobody may be passed over as a bad row.
+        _erase(home, type, ids, input_settings(home.config.input, **flags, max_bad_rows=0))
+    else:
+        raise UsageError(
+            "say either `erase TYPE --ids FILE` or `erase --status`, and only the second has --json"
+        )
+
+
+def _erase(home: Home, type: str, file: str, reading: InputSettings) -> None:
+    from graphquilt.inputs import erased
+    from graphquilt.progress import say
+    from graphquilt.published.filter_rule import are_known
+    from graphquilt.published.filters import given_ids, read_ids
+    from graphquilt.runs.noted_end import require_noted_end
+    from graphquilt.runs.patience import patiently
+
+    with graphquilt.open(home.location) as run:
+        kind = run.kind(type)
+        ids = read_ids(given_ids(run, file, reading, kind)._replace(may_all_be_unknown=True), say).unique()
+        known = int(are_known(run, kind, ids).sum())
+    limits = home.config.checks
+    if known > max(limits.max_shrink * kind.nodes, limits.ignored_loss):
+        raise UsageError(
+            f"{file} has {known:,} of the {kind.nodes:,} nodes of type {type!r}, which is more than "
+            "max_shrink allows. Nothing was erased, since that cannot be undone. "
+            "If it is meant, give it in parts"
+        )
+    with open_ledger(home) as ledger:
+        before = patiently(partial(erased.Erased.read, ledger.catalog))
+        patiently(partial(erased.add, ledger.catalog, type, ids))
+    require_noted_end(home)
+    repeated = int(before.among(type, ids).sum())
+    echo(f"erased {len(ids) - repeated:,} node(s) of type {type}, and {repeated:,} had been already")
+    if (unknown := len(ids) - repeated - known) > 0:
+        echo(
+            f"warning: run {run.id} lacks {unknown:,} of them. If it should not, check their spelling",
+            err=True,
+        )
+    echo("`graphquilt erase --status` lists what may still hold them")
+
+
+def _print_status(home: Home, *, as_json: bool) -> None:
+    from graphquilt.cli.status import print_table
+    from graphquilt.inputs.erased import Erased
+    from graphquilt.pin import connected
+    from graphquilt.runs import erasing
+
+    with connected(home) as (ledger, blobs):
+        erased = Erased.read(ledger.catalog)
+        holders = list(erasing.holders(home, ledger, blobs)) if erased else []
+    reach = [(each, erased.count_at(each.no_ids), erased.count_at(each.no_trace)) for each in holders]
+    total = len(erased.erasures)
+    no_ids = min((ids for _, ids, _ in reach), default=total)
+    no_trace = min((trace for _, _, trace in reach), default=total)
+    erasures = [
+        {
+            "number": at + 1,
+            "time": time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(each.time)),
+            "type": each.type,
+            "nodes": each.nodes,
+            "left": "ids" if at >= no_ids else "trace" if at >= no_trace else "nothing",
+        }
+        for at, each in enumerate(erased.erasures)
+    ]
+    rows = [
+        {
+            "kind": each.kind,
+            "name": each.name,
+            "ids_from": ids + 1 if ids < total else None,
+            "trace_from": min(ids, trace) + 1,
+            "goes": each.goes,
+        }
+        for each, ids, trace in reach
+        if min(ids, trace) < total
+    ]
+    if as_json:
+        echo(json.dumps({"finished": not rows, "erasures": erasures, "holders": rows}, indent=2))
+    elif not erased:
+        echo("nothing has been erased")
+    else:
+        print_table(erasures)
+        echo("\nThese may hold the erasures from those numbers on:" if rows else "\nNothing of them is left.")
+        if rows:
+            print_table(rows)
