@@ -1,5 +1,7 @@
 """Packing, grouping and keys, against plain Python."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -159,6 +161,17 @@ def test_keys_of_both_kinds_get_their_words_back_after_travelling_without_hashes
     )
     assert keys.without_hashes().words.tolist() == [-5, 0, 7, 0, 0, 0]
     assert keys.without_hashes().with_hashes().words.tolist() == keys.words.tolist()
+
+
+@thorough
+@given(st.lists(st.tuples(st.uuids(), st.integers(0, 72), st.sampled_from("09afAF-/:`gpé\0"))))
+def test_uuids_are_shortened_and_every_id_comes_back_in_full(changes):
+    spoiled = [f"{id}"[:at] + letter * (at < 36) + f"{id}"[at + 1 :] for id, at, letter in changes]
+    texts = ["", "seventeen letters", *spoiled]
+    keys = Keys.of(np.zeros(len(texts), np.int32), pa.array(texts, pa.large_string()))
+    is_uuid = re.compile("[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}").fullmatch
+    assert keys.shortened().lengths.tolist() == [17 if is_uuid(id) else len(id.encode()) for id in texts]
+    assert keys.shortened().in_full().ids(textual=True).to_pylist() == texts
 
 
 def test_a_slice_of_strings_has_the_keys_of_those_strings():

@@ -82,7 +82,12 @@ def test_a_hub_that_replaces_its_edges_is_noticed():
     )
     signed = [
         summarize(
-            arcs, np.append(0, np.arange(fans) + first), ["edge"], RunSettings(), Reserve(sampled=0, unseen=0)
+            arcs,
+            np.append(0, np.arange(fans) + first),
+            ["edge"],
+            RunSettings(),
+            Reserve(sampled=0, unseen=0),
+            -1,
         )[0].signatures.view(np.uint8)
         for first in range(0, 10 * fans, fans)
     ]

@@ -265,7 +265,7 @@ def test_an_incremental_run_hands_on_no_cache_that_has_erased_rows(lake, tmp_pat
     refresh = night(lake, home, incremental=True)
     assert refresh.spec.cache.new_splits == 1
     keys = read_columns(Home(home).blobs(), Keys, cached(home, refresh, "number.keys"))
-    assert person not in keys.ids(textual=True).to_pylist()
+    assert person not in keys.in_full().ids(textual=True).to_pylist()
     assert not any(file_of(home, ref).exists() for ref in arcs)
 
 
@@ -282,7 +282,7 @@ def test_an_erased_person_leaves_the_cache_by_the_next_night(lake, tmp_path):
         copies = (
             file for file in home.glob(f"blobs/run-{'?' * 16}/*") if person.encode() in file.read_bytes()
         )
-        return person in keys.ids(textual=True).to_pylist(), any(copies)
+        return person in keys.in_full().ids(textual=True).to_pylist(), any(copies)
 
     assert traces(before) == (True, True)
     after = night(lake, home)

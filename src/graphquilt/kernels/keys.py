@@ -18,6 +18,12 @@ _TOGETHER = 128
 _AHEAD = 24
 _STAGE = 12
 _ODD = 0x2545F4914F6CDD1D
+_ONES = 0x0101010101010101
+_UUID, _SHORT = 36, 17
+_DASHES, _FOURS = (8, 13, 18, 23), (0, 4, 9, 14, 19, 24, 28, 32)
+"""Where a UUID has its dashes, and where each four of its digits begin."""
+_IS_SHORT = 0xFF
+"""No string of UTF-8 has this byte."""
 _seed_of = cache(derive)
 
 
@@ -93,7 +99,7 @@ def _quick_hash(text: U8, start: int, length: int) -> int:
         length -= 1
         word = word << 8 | text[np.uint64(start + length)]
     while length > 0:
-        word = (word ^ word >> 29 ^ int(np.int64(load_word(text, start + max(length - 8, 0))))) * _ODD
+        word = (word ^ word >> 29 ^ _word(text, start + max(length - 8, 0))) * _ODD
         length -= 8
     return word
 
@@ -151,6 +157,66 @@ def _distinct(types: I32, words: I64, lengths: I32, text: U8) -> tuple[I32, I32]
         codes[row] = code - 1
         start += length
     return firsts[:found], codes
+
+
+@inline
+def _as_hex(digits: int) -> int:
+    """The characters for eight bytes that are each a digit."""
+    return digits + 0x30 * _ONES + ((digits + 6 * _ONES) >> 4 & _ONES) * (ord("a") - ord("0") - 10)
+
+
+@inline
+def _word(text: U8, at: int) -> int:
+    return np.int64(load_word(text, at))  # type: ignore[return-value]
+
+
+@inline
+def _shorten(text: U8, at: int, out: U8, done: int) -> bool:
+    """Whether there is a UUID here, in small letters. If so, `out` has it."""
+    wrong = 0
+    for dash in _DASHES:
+        wrong |= text[np.uint64(at + dash)] ^ ord("-")
+    out[done] = _IS_SHORT
+    for half in range(2):
+        both = 0
+        for quarter in range(2):
+            left, right = _FOURS[4 * half + 2 * quarter], _FOURS[4 * half + 2 * quarter + 1]
+            word = _word(text, at + left) & 0xFFFFFFFF | _word(text, at + right - 4) >> 32 << 32
+            digits = (word & 15 * _ONES) + 9 * (word >> 6 & _ONES) & 15 * _ONES
+            wrong |= _as_hex(digits) ^ word
+            both |= digits << 4 * quarter
+        store_word(out, done + 1 + 8 * half, both)
+    return not wrong
+
+
+@inline
+def _lengthen(text: U8, at: int, out: U8, done: int) -> None:
+    for four in range(8):
+        digits = _word(text, at + 1 + four // 4 * 8) >> 4 * (four // 2 % 2) & 15 * _ONES
+        store_word(out, done + _FOURS[four], _as_hex(digits) >> 32 * (four % 2))
+    for dash in _DASHES:
+        out[np.uint64(done + dash)] = ord("-")
+
+
+@kernel("Tuple((i4[::1], u1[::1]))(i4[::1], u1[::1], b1)")
+def _respell(lengths: I32, text: U8, shortens: bool) -> tuple[I32, U8]:
+    out = np.empty(
+        len(text) + (0 if shortens else (_UUID - _SHORT) * (lengths == _SHORT).sum()) + 8, np.uint8
+    )
+    new_lengths = lengths.copy()
+    at = done = 0
+    for row, length in enumerate(lengths):
+        if shortens and length == _UUID and _shorten(text, at, out, done):
+            new_lengths[row] = _SHORT
+        elif not shortens and length == _SHORT and text[at] == _IS_SHORT:
+            _lengthen(text, at, out, done)
+            new_lengths[row] = _UUID
+        else:
+            for byte in range(length):
+                out[np.uint64(done + byte)] = text[np.uint64(at + byte)]
+        at += length
+        done += new_lengths[row]
+    return new_lengths, out[:done]
 
 
 _KEYS = "Tuple((i4[::1], i8[::1], i4[::1], u1[::1]))"
@@ -237,6 +303,19 @@ class Keys(Columns):
         """The reverse of `without_hashes`. The hash of no bytes is zero, so integer ids stay as they are."""
         hashed = _hash_texts(self.text, bounds_of(self.lengths), self.lengths) if len(self.text) else 0
         return Keys(self.types, self.words + hashed, self.lengths, self.text)
+
+    def shortened(self) -> "Keys":
+        """For the way between tasks: a UUID's text is a mark and its 16 bytes. The words stay as they are."""
+        return self._respelled(_UUID)
+
+    def in_full(self) -> "Keys":
+        """The reverse."""
+        return self._respelled(_SHORT)
+
+    def _respelled(self, length: int) -> "Keys":
+        if not (self.lengths == length).any():
+            return Keys(self.types, self.words, self.lengths, self.text)
+        return Keys(self.types, self.words, *_respell(self.lengths, self.text, length == _UUID))
 
     def ids(self, *, textual: bool) -> pa.Array:
         if not textual:

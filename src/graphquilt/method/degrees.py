@@ -43,13 +43,16 @@ class Degrees(Columns):
             self.relation_counts, self.relations, self.edge_counts, -1 if relation is None else relation
         )
 
-    def have_only_others(self, relations: Sequence[int]) -> Mask:
-        """Whether each node has edges, but none in these relations."""
+    def have_any(self, relations: Sequence[int]) -> Mask:
+        """Whether each node has edges in any of these relations."""
         is_given = np.bincount(np.array(relations, np.int64), minlength=self.relations.max(initial=0) + 1)
-        among = take(is_given, self.relations)
-        return np.asarray(
-            (self.relation_counts > 0) & (_sums(self.relation_counts, self.relations, among, -1) == 0)
-        )
+        found = np.zeros(len(self.relation_counts), np.bool_)
+        found[self.nodes.compress(take(is_given > 0, self.relations))] = True
+        return found
+
+    def have_only_others(self, relations: Sequence[int]) -> Mask:
+        """Whether it has edges, but none in those."""
+        return np.asarray((self.relation_counts > 0) & ~self.have_any(relations))
 
     def entries(self, rows: I32, relations: I32) -> I32:
         """Where each of these nodes has its count of that relation. It is -1 for none, and for the row -1."""

@@ -35,7 +35,7 @@ class Mentions(Columns):
 
 
 class Directory(NamedTuple):
-    """A node is a row of `keys`, which are in order of a hash. So any run of them is a fair sample."""
+    """A node is a row of `keys`, which are `shortened`. Any run of them is a fair sample."""
 
     keys: Keys
     last_rows: I32
@@ -60,12 +60,11 @@ def patch_directory(
     """The cache's ranks have the `rows_of_kept` in the last directory."""
     new = sent.rows
     types = _recode(new.types, sent.bounds, codes.types, codes.type_counts)
-    old, came = last.keys_among(labels.types), Keys(types, new.words, new.lengths, new.text)
+    old, came = last.keys_among(labels.types).shortened(), Keys(types, new.words, new.lengths, new.text)
     firsts, rows = Keys.joined([old.without_hashes(), came]).distinct()
-    keys, of_sent = (
-        Keys.joined([old, came.take(firsts[len(old) :] - len(old)).with_hashes()]),
-        rows[len(old) :],
-    )
+    unknown = came.take(firsts[len(old) :] - len(old))
+    keys = Keys.joined([old, replace(unknown, words=unknown.in_full().with_hashes().words)])
+    of_sent = rows[len(old) :]
 
     entry_bounds = bounds_of(new.relation_counts)[sent.bounds]
     relations = _recode(new.relations, entry_bounds, codes.relations, codes.relation_counts)
@@ -104,7 +103,11 @@ def _random_order(keys: Keys, rows: I32) -> I32:
         places = np.union1d(ties, ties + 1)
         rows = order[places]
         tied = pa.table(
-            {"hash": hashed[rows], "type": keys.types[rows], "id": keys.take(rows).ids(textual=True)}
+            {
+                "hash": hashed[rows],
+                "type": keys.types[rows],
+                "id": keys.take(rows).in_full().ids(textual=True),
+            }
         )
         order[places] = rows[pc.sort_indices(tied, [(name, "ascending") for name in tied.column_names])]
     return order

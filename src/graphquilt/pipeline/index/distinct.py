@@ -59,13 +59,6 @@ class Fingerprints(Frozen):
     """Those of the sampled edges."""
 
     @classmethod
-    def of(cls, shares: Shares, sources: I64, targets: I64, relations: I32, names: Sequence[str]) -> Self:
-        """The ends are hashes of keys, and the relations are positions among the names."""
-        fingerprints = hashes(_SEED, 3 * sources + targets)
-        rows = np.flatnonzero(fingerprints <= shares.limits(names)[relations])
-        return cls.sampled(np.column_stack([fingerprints[rows], relations[rows]]), names)
-
-    @classmethod
     def sampled(cls, found: I64, names: Sequence[str]) -> Self:
         """A row has a fingerprint, and the position of its relation."""
         sampled = defaultdict[str, set[int]](set)

@@ -53,7 +53,7 @@ class NodeCounts(Frozen):
 
 class Numbered(Outputs):
     keys: Cached[Keys]
-    """The shard's nodes in order of rank, as are the next three outputs."""
+    """The shard's nodes, `shortened`. They are in order of rank, as are the next three outputs."""
     degrees: Degrees
     signed: Signed
     history: History

@@ -1,7 +1,10 @@
 """Read the splits that the cache lacks."""
 
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -13,13 +16,13 @@ from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Split, listed_split
-from graphquilt.kernels.columns import I32, I64, Columns
+from graphquilt.kernels.columns import I32, I64, Columns, Width
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.stamps import PackedStamps, ends_of
 from graphquilt.method.weights import lifted, logarithms, moments
-from graphquilt.pipeline.index.distinct import sum_rows
+from graphquilt.pipeline.index.distinct import Shares, sum_rows
 from graphquilt.pipeline.index.labels import (
     MOST_RELATIONS,
     MOST_TYPES,
@@ -30,7 +33,7 @@ from graphquilt.pipeline.index.labels import (
     reconcile,
 )
 from graphquilt.pipeline.index.origins import Origin, matching
-from graphquilt.pipeline.index.reserve import Reserve, tickets_of
+from graphquilt.pipeline.index.reserve import Reserve, lasting, tickets_of
 from graphquilt.pipeline.index.stray_times import Marks
 from graphquilt.pipeline.index.summaries import ArcsByTail, Summaries, summarize
 from graphquilt.pipeline.layout import layout
@@ -40,7 +43,7 @@ _EdgeColumns = dict[InputColumn, pa.Array]
 
 
 class SplitKeys(Summaries, Keys):
-    """The distinct keys of one split, `without_hashes`, each with the summary of its arcs there."""
+    """A split's distinct keys, `shortened` and `without_hashes`, each with the summary of its arcs there."""
 
 
 class SplitEdges(Columns):
@@ -53,21 +56,10 @@ class SplitEdges(Columns):
     """Of the weights: see `method.weights`."""
     times: I64
     """These are empty if the graph has none."""
-    keys: I64
-    """A hash of each of the `SplitKeys`."""
-
-    def as_arcs(self) -> ArcsByTail:
-        ends = np.column_stack([self.sources, self.targets]).ravel()
-        order, bounds = group(ends, len(self.keys))
-        edges = order >> 1
-        return ArcsByTail(
-            bounds=bounds,
-            heads=take(ends, order ^ 1),
-            kinds=take(2 * self.relations, edges) | order & 1,
-            logarithms=take(self.logarithms, edges),
-            times=take(self.times, edges) if len(self.times) else self.times,
-            repeats=np.empty(0, np.int32),
-        )
+    tickets: I64
+    """Those that are `lasting`."""
+    fingerprints: Annotated[I64, Width(2)]
+    """As many as could be sampled, were the split the whole graph, with their relations."""
 
 
 class SplitCounts(Counts):
@@ -83,18 +75,23 @@ class Parsed(Outputs):
     stamps: Shuffle[PackedStamps]
 
 
-@step("index", per="split")
+@step("index", per="split", threaded=True)
 def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
     index, origin = matching(task).new[task.index]
     listed = listed_split(task.blobs, task.spec.snapshot, index)
-    facts, keys, edges, ends, types = _read(task, listed, origin)
-    names, shards = list(facts.relations), layout(task.spec).shards
     reserve = Reserve.of(task)
-    is_sampled = tickets_of(*ends) < reserve.sampled
-    labels = SplitLabels(**dict(facts), sampled_times=edges.times[is_sampled[: len(edges.times)]].tolist())
-    summaries, _ = summarize(edges.as_arcs(), edges.keys, names, task.spec.settings, reserve)
+    facts, keys, hashes, edges, ends, types = _read(task, listed, origin)
+    names, shards = list(facts.relations), layout(task.spec).shards
+    tickets = tickets_of(*ends)
+    sampled_times = edges.times[(tickets < reserve.sampled)[: len(edges.times)]]
+    labels = SplitLabels(**dict(facts), sampled_times=sampled_times.tolist())
+    shares = Shares.of(task.spec, {name: each.count for name, each in facts.relations.items() if each.count})
+    summaries, fingerprints = summarize(
+        _as_arcs(edges, len(hashes)), hashes, names, task.spec.settings, reserve, shares.limits(names)
+    )
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
+    edges = replace(edges, tickets=lasting(tickets, task.spec, reserve), fingerprints=fingerprints)
     counts = count(
         _to_count(facts, edges, ends, types), origin, task.spec.snapshot.splits, listed.of_its_table
     )
@@ -102,6 +99,20 @@ def parse(task: Task) -> Parsed:
     by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
     stamps = PackedStamps.of(ends_of(ends[0]), ends_of(ends[1]), edges.relations, names, edges.times, shards)
     return Parsed(labels, sent, edges, by_day, Shuffle(*stamps))
+
+
+def _as_arcs(edges: SplitEdges, nodes: int) -> ArcsByTail:
+    ends = np.column_stack([edges.sources, edges.targets]).ravel()
+    order, bounds = group(ends, nodes)
+    rows = order >> 1
+    return ArcsByTail(
+        bounds=bounds,
+        heads=take(ends, order ^ 1),
+        kinds=take(2 * edges.relations, rows) | order & 1,
+        logarithms=take(edges.logarithms, rows),
+        times=take(edges.times, rows) if len(edges.times) else edges.times,
+        repeats=np.empty(0, np.int32),
+    )
 
 
 def _to_count(facts: SplitFacts, edges: SplitEdges, ends: I64, types: I32) -> Iterator[Edges]:
@@ -123,14 +134,20 @@ def _to_count(facts: SplitFacts, edges: SplitEdges, ends: I64, types: I32) -> It
 class _Read(NamedTuple):
     facts: SplitFacts
     keys: Shuffle[Keys]
+    hashes: I64
     edges: SplitEdges
+    """As yet without tickets and fingerprints."""
     ends: I64
     types: I32
     """The hashes of the edges' sources, above those of their targets, and likewise their types."""
 
 
 def _read(task: Task, listed: Split, origin: int) -> _Read:
-    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
+    with ThreadPoolExecutor(
+        task.threads
+    ) as pool:  # A usual night has fewer new splits than a fleet has cores.
+        each_of = pool.map if task.threads > 1 else map
+        split = list(each_of(partial(read_excerpt, task.blobs), listed.excerpts))
     identity = listed.identity
     [tally] = by_table(rows.tally for rows in split)
     types = reconcile(_type_uses(split))
@@ -178,8 +195,8 @@ def _read(task: Task, listed: Split, origin: int) -> _Read:
         marks=Marks.of(times),
         first_times=_first_times(relation_names, relations, times),
     )
-    edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, hashes)
-    return _Read(facts, Shuffle(keys.without_hashes(), bounds), edges, ends, end_types)
+    edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, times[:0], times[:0])
+    return _Read(facts, Shuffle(keys.without_hashes().shortened(), bounds), hashes, edges, ends, end_types)
 
 
 def _first_times(names: list[str], relations: I32, times: I64) -> dict[str, int]:

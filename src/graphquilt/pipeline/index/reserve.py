@@ -65,9 +65,8 @@ def _threshold(scored_share: float) -> int:
     return int(HELD_OUT_FOR_EACH_SCORED * scored_share * TICKETS)
 
 
-def lasting_tickets(spec: RunSpec, reserve: Reserve, ones: I64, others: I64) -> I64:
+def lasting(tickets: I64, spec: RunSpec, reserve: Reserve) -> I64:
     """The tickets that tonight, or any night that continues it, may reserve. The rest need not be stored."""
-    tickets = tickets_of(ones, others)
     return np.where(
         tickets < max(_threshold(spec.settings.holdout_share), reserve.unseen), tickets, NO_TICKET
     )

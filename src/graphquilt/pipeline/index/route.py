@@ -14,7 +14,6 @@ from graphquilt.pipeline.held import ArcValues, Mark, Marked, count_holders, hol
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares
 from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
 from graphquilt.pipeline.index.parse import SplitEdges
-from graphquilt.pipeline.index.reserve import lasting_tickets
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts
 
@@ -53,21 +52,17 @@ def route(
 
     The distinct edges are sampled here, since each relation's share depends on its size in the whole graph.
     """
-    fingerprints = Fingerprints.of(
-        Shares.of(task.spec, labels.rows),
-        take(edges.keys, edges.sources),
-        take(edges.keys, edges.targets),
-        edges.relations,
-        list(own.relations),
-    )
+    found, names = edges.fingerprints, list(own.relations)
+    is_sampled = found[:, 0] <= Shares.of(task.spec, labels.rows).limits(names)[found[:, 1]]
+    fingerprints = Fingerprints.sampled(found[is_sampled], names)
     nodes = Marked.received(replies)
-    _, codes = codes_in(labels.relations_with_edges, [list(own.relations)])
+    _, codes = codes_in(labels.relations_with_edges, [names])
     ends = np.stack([edges.sources, edges.targets])
     values = ArcValues(
         kinds=take(2 * codes, edges.relations),
         logarithms=edges.logarithms,
         times=edges.times if task.spec.snapshot.has_times else np.full(len(edges.sources), UNDATED),
-        tickets=lasting_tickets(task.spec, labels.reserve, *(take(edges.keys, each) for each in ends)),
+        tickets=edges.tickets,
         repeats=np.ones_like(edges.sources),
         origins=np.full_like(edges.sources, own.origin.number),
     )

@@ -91,18 +91,18 @@ def summarize(
     relations: Sequence[str],
     settings: RunSettings,
     reserve: Reserve,
-    sampled: I64 | None = None,
+    sampled: I64,
 ) -> tuple[Summaries, I64]:
     """There is a hash for each tail and each head.
 
-    Given the highest fingerprint that is `sampled` in each relation, it also lists those, with the relations.
+    `sampled` has each relation's highest fingerprint. Those up to it are listed too, with their relations.
     """
     seeds = np.array(
         [_seeds(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations],
         np.int64,
     ).reshape(-1, 2)
     highest = np.full((len(relations), 2), -1)
-    highest[:, 0] = -1 if sampled is None else sampled
+    highest[:, 0] = sampled
     nodes = len(arcs.bounds) - 1
     most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}

@@ -76,16 +76,18 @@ class Volunteers(Columns):
         shards = layout(task.spec).shards
         rows = [np.empty((5, 0), np.int64)]
         if tried := trials(labels)[:_MOST_TRIED]:
-            ranks = ranks[degrees.of()[ranks] <= _MOST_EDGES]
-        their_types, sales = types[ranks], labels.sales
+            ranks = ranks.compress(take(degrees.of(), ranks) <= _MOST_EDGES)
+        their_types, sales = take(types, ranks), labels.sales
         by_type = np.bincount(their_types, minlength=len(labels.types))
         for at, (type, relation) in enumerate(tried):
             count = -(-size_of_a_panel(shards * int(by_type[type])) // shards)
             relations = sales[type] if relation is None else [relation]
-            buyers = ~degrees.have_only_others(relations)[ranks] & (their_types != type)
-            everyone = take(np.bincount(their_types[buyers], minlength=len(by_type)) > 0, their_types)
+            buyers = take(degrees.have_any(relations), ranks) & (their_types != type)
+            everyone = take(
+                np.bincount(their_types.compress(buyers), minlength=len(by_type)) > 0, their_types
+            )
             for panel, are_in in (Panel.BUYERS, buyers), (Panel.EVERYONE, everyone):
-                drawn = ranks[are_in][:count].astype(np.int64)
+                drawn = ranks[np.flatnonzero(are_in)[:count]].astype(np.int64)
                 columns = at, panel, drawn * shards + task.index, types[drawn], np.arange(len(drawn))
                 rows.append(np.stack(np.broadcast_arrays(*columns)))
         return cls(*np.concatenate(rows, axis=1))
@@ -108,12 +110,12 @@ class Catalogues(Columns):
         rows = np.zeros((5, len(labels.types)), np.int64)
         counts = degrees.of()
         for type, sales in labels.sales.items():
-            unsold = (types == type) & degrees.have_only_others(sales)
-            sold = (types == type) & has_edges & ~unsold
-            signed = np.where(np.isin(degrees.relations, sales), degrees.edge_counts, -degrees.edge_counts)
-            surplus = signed[sold.repeat(degrees.relation_counts)].sum()
-            tops = (counts[some].max(initial=0) for some in (sold, unsold))
-            rows[:, type] = sold.sum(), unsold.sum(), surplus, *tops
+            sold = (types == type) & degrees.have_any(sales)
+            unsold = (types == type) & has_edges & ~sold
+            signs = np.where(np.isin(np.arange(len(labels.relations)), sales), 1, -1)
+            surplus = (take(signs, degrees.relations) * degrees.edge_counts) @ take(sold, degrees.nodes)
+            tops = ((counts * some).max(initial=0) for some in (sold, unsold))
+            rows[:, type] = np.count_nonzero(sold), np.count_nonzero(unsold), surplus, *tops
         return cls(np.bincount(types[~has_edges], minlength=len(labels.types)), *rows)
 
     def of_type(self, type: int, labels: Labels) -> Self:

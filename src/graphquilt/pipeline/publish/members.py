@@ -44,7 +44,7 @@ class Introduced(Outputs):
     """These two are of the shard's nodes, by rank."""
     members: Shuffle[Members]
     keys: Shuffle[Keys]
-    """They are `without_hashes`."""
+    """They are `shortened` and `without_hashes`."""
     answers: Shuffle[Answers]
     """Of the neighbours that each partition has asked about."""
 

@@ -81,7 +81,7 @@ def publish(
             f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
         )
     popularity = recent.at(ranking.half_life_days, own.degrees)
-    nodes = PartNodes.of(keys, embedding.base_bias, own.degrees, popularity)
+    nodes = PartNodes.of(keys.in_full(), embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
     relations = labels.relations_with_edges
     biases = nodes.biases_by(ranking, relations)
@@ -143,7 +143,7 @@ def write_directory(
     if not np.array_equal(bounds, listings.bounds):
         raise BrokenPromiseError(f"shard {task.index} was not told of one vector for each of its nodes")
     told = listings.rows
-    entries = Entries(keys, owners.partitions, owners.partitions, told.rows[places])
+    entries = Entries(keys.in_full(), owners.partitions, owners.partitions, told.rows[places])
     base_bias = told.base_bias[places]
     buckets = Buckets.of(keys, list(labels.types), shape.shards)
     popularity = []
