@@ -61,7 +61,7 @@ def bias_of(places, relation=None):
 def _degrees(places) -> Degrees:
     counts = np.stack([degree_of(places, relation) for relation in RELATIONS], axis=1).astype(np.int64)
     nodes, relations = (each.astype(np.int32) for each in counts.nonzero())
-    return Degrees.count(nodes, relations, counts[nodes, relations], len(places))
+    return Degrees.count(nodes, relations, counts[nodes, relations], len(places))[0]
 
 
 def _parts(blobs, space, keys, vectors, type_count):

@@ -22,15 +22,18 @@ class Degrees(Columns):
     edge_counts: Annotated[I64, RaggedBy("relation_counts")]
 
     @classmethod
-    def count(cls, nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> Self:
-        """Add up rows that each give a node so many edges of one relation."""
+    def count(cls, nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> tuple[Self, I32]:
+        """Add up rows that each give a node so many edges of one relation. Returns each row's entry too."""
         kinds = int(relations.max(initial=0)) + 1
         # Sorting by blocks of nodes, and by relation within each, keeps the counting within the cache.
         labels = nodes >> _BLOCK_BITS
         labels *= kinds
         labels += relations
         places, bounds = spread(labels, ((node_count >> _BLOCK_BITS) + 1) * kinds)
-        return cls(*_add_up(scatter(nodes, places), scatter(edge_counts, places), bounds, kinds, node_count))
+        entries = scatter(nodes, places)
+        return cls(*_add_up(entries, scatter(edge_counts, places), bounds, kinds, node_count)), take(
+            entries, places
+        )
 
     @cached_property
     def nodes(self) -> I32:
@@ -94,8 +97,9 @@ def _entries(bounds: I64, relations: I32, rows: I32, wanted: I32) -> I32:
 
 @kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[::1], i8[::1], i8[::1], i8, i8)")
 def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: int) -> tuple[I64, I32, I64]:
-    """The columns of `Degrees`. The rows in `bounds` are those of one block of nodes and one relation.
+    """The columns of `Degrees`. Each of the `nodes` is replaced with its row's entry.
 
+    The rows in `bounds` are those of one block of nodes and one relation.
     So a node needs to remember only the last relation that it had, however many there are. For each block,
     the first pass counts each node's relations, and the second fills in their entries.
     """
@@ -127,4 +131,5 @@ def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: i
                 last[at] = relation
                 relations[entries[at] - 1] = relation
                 sums[entries[at] - 1] += edge_counts[row]
+                nodes[row] = entries[at] - 1
     return relation_counts, relations[:found], sums[:found]

@@ -12,7 +12,6 @@ import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.kernels.simd import keep_if_low, prefetch
@@ -35,34 +34,17 @@ def hash_of_neighbour(seed: int, key_hash: int) -> int:
     return mix(0, seed ^ key_hash) >> 33
 
 
-def merge(degrees: Degrees, lowest: I32, nodes: I32, relations: I32, edge_counts: I64) -> I64:
-    """The imprint of each entry, from the `lowest` of some parts of it. With one neighbour it is `_NONE`."""
-    return _merge(
-        bounds_of(degrees.relation_counts), degrees.relations, lowest, nodes, relations, edge_counts
-    )
-
-
-@kernel("i8[::1](i8[::1], i4[::1], i4[::1], i4[::1], i4[::1], i8[::1])")
-def _merge(bounds: I64, listed: I32, sent: I32, nodes: I32, relations: I32, edge_counts: I64) -> I64:
-    entries = np.empty(len(nodes), np.uint32)
-    for part, node in enumerate(nodes.view(np.uint32)):
-        entry, count = bounds[node], bounds[node + 1] - bounds[node]
-        while count > 1:
-            half = count >> 1
-            entry += half * (listed[np.uint64(entry + half)] <= relations[part])
-            count -= half
-        entries[part] = entry
-    lowest = np.full((len(listed), NEIGHBOURS), NO_NEIGHBOUR, np.int32)
-    done = 0
-    for part, entry in enumerate(entries):
-        prefetch(lowest, entries[min(part + _AHEAD, len(entries) - 1)], 0)
-        for _ in range(min(edge_counts[part], NEIGHBOURS)):
-            keep_if_low(lowest, entry, sent[done])
-            done += 1
-    sums = np.zeros(len(listed), np.uint64)
-    for entry in range(len(listed)):
+@kernel("i8[::1](i4[::1], i4[::1], i8)")
+def merge(neighbours: I32, entries: I32, count: int) -> I64:
+    """The imprint of each of so many entries, from their lowest hashes. With only one it is `_NONE`."""
+    lowest = np.full((count, NEIGHBOURS), NO_NEIGHBOUR, np.int32)
+    for at, entry in enumerate(entries.view(np.uint32)):
+        prefetch(lowest, entries[min(at + _AHEAD, len(entries) - 1)], 0)
+        keep_if_low(lowest, entry, neighbours[at])
+    sums = np.zeros(count, np.uint64)
+    for row in range(count):
         for at in range(NEIGHBOURS):
-            sums[entry] += np.uint64(mix(0, lowest[entry, at]))
+            sums[row] += np.uint64(mix(0, lowest[row, at]))
     return np.where(lowest[:, 1] == NO_NEIGHBOUR, _NONE, sums.view(np.int64))
 
 

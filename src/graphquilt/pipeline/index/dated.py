@@ -57,7 +57,9 @@ def merge_days(task: Task, new: Shuffle[SplitCounts], stock: Stock | None) -> Me
     by_split = new.rows
     if stock:
         kept = read_columns(task.blobs, SplitCounts, [cache.left_for(task, "merge_days.by_split")])
-        by_split = SplitCounts.concatenated([kept.where(np.isin(kept.tables, stock.origins)), by_split])
+        by_split = SplitCounts.concatenated(
+            [kept.where(take(np.array(stock.is_live), kept.tables)), by_split]
+        )
     firsts, tables = few_distinct(by_split.table_names)
     by_table = replace(Counts.concatenated([by_split]), tables=take(by_split.tables[firsts], tables))
     return Merged(by_split, by_table.of_a_shard(layout(task.spec).shards))

@@ -24,7 +24,10 @@ _ARCS_AT_ONCE = 1 << 15
 class Stock(Frozen):
     """What tonight keeps of the cache."""
 
-    origins: list[int]
+    places: list[int]
+    """For each of tonight's splits, its place among last night's, or -1."""
+    is_live: list[bool]
+    """By origin."""
     rows: dict[str, int]
     """How many edges those have, for each relation that the cache has a code for."""
     reserve: Reserve
@@ -34,12 +37,15 @@ class Stock(Frozen):
 def take_stock(task: Task) -> Stock:
     """Find the splits that stay, so that the survey need not wait for the new ones."""
     last = KeptLabels.read(task)
-    splits = [last.splits[place] for place in matching(task).kept.values()]
+    kept = matching(task).kept
+    splits = [last.splits[place] for place in kept.values()]
+    live = {split.origin.number for split in splits}
     rows = Counter[str]()
     for split in splits:
         rows.update({name: edges.count for name, edges in split.relations.items()})
     return Stock(
-        origins=[split.origin.number for split in splits],
+        places=[kept.get(split, -1) for split in range(task.spec.snapshot.splits)],
+        is_live=[origin in live for origin in range(1 + max(split.origin.number for split in last.splits))],
         rows={name: rows[name] for name in last.relations},
         reserve=Reserve.of(task),
     )
@@ -59,10 +65,10 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
     # The new splits can only lower each relation's share, so this samples enough.
     shares = Shares.of(task.spec, {name: rows for name, rows in stock.rows.items() if rows})
     highest = shares.limits(names)
-    is_live = np.bincount(stock.origins, minlength=1).clip(max=1).astype(np.int32)
+    is_live = np.array(stock.is_live, np.int32)
     summed_up, fingerprints = [], []
     for first, arcs in kept_arcs(task).in_blocks(_ARCS_AT_ONCE):
-        arcs.repeats[:] *= take(np.append(is_live, np.int32(0)), arcs.origins.clip(max=len(is_live)))
+        arcs.repeats[:] *= take(is_live, arcs.origins)
         by_tail = ArcsByTail(
             arcs.bounds, arcs.heads, arcs.kinds, arcs.logarithms, arcs.times, arcs.repeats, first
         )

@@ -247,7 +247,6 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         kept=KeptLabels(splits=splits, relations=labels.relations_with_edges),
         origins=Origins(
             by_split=[split.origin for split in splits],
-            types=list(labels.types),
             by_partition=task.spec.keeps_cut,
         ),
     )

@@ -32,8 +32,6 @@ class Origin(NamedTuple):
 
 class Origins(Frozen):
     by_split: list[Origin]
-    types: list[str]
-    """What the codes of the kept keys stand for."""
     by_partition: bool
     """As in `CacheUse`."""
 

@@ -14,7 +14,8 @@ from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import inverse, joined
 from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs
-from graphquilt.pipeline.index.origins import KEPT_ARCS, Origins
+from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index.origins import KEPT_ARCS
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.wanted import Wanted, answer, ask, number_rows
 from graphquilt.published.directory import Buckets
@@ -72,10 +73,9 @@ class Identified(Outputs):
 @step("index", per="shard", stashed=True)
 def identify(task: Task) -> Identified:
     """Tell each part who its nodes are."""
-    assert task.spec.cache is not None
     called = read_shuffle(task.blobs, Wanted, cache.left_by_all(task, "collect.roll"), task.index)
     keys = read_columns(task.blobs, Keys, [cache.left_for(task, "number.keys")])
-    types = Origins.read(task.blobs, task.spec.cache.index).types
+    types = [kind.name for kind in last_run(task).types]
     order = Buckets.of(keys, types, layout(task.spec).shards).order
     rolls = Rolls(called.rows.gaps, called.bounds, inverse(order))
     return Identified(rolls.answer(Identities(keys.hashes(types))), rolls)

@@ -15,7 +15,7 @@ from graphquilt.kernels.columns import I64, Mask
 from graphquilt.method.expiry import Reach
 from graphquilt.method.stamps import Losses, PackedStamps, Stamps, shares_of
 from graphquilt.pipeline.history import last_run, last_shards
-from graphquilt.pipeline.index.origins import matching
+from graphquilt.pipeline.index.kept import Stock
 from graphquilt.pipeline.layout import layout
 from graphquilt.storage.blobs import BlobRef
 
@@ -27,21 +27,20 @@ class Checked(Outputs):
 
 
 @step("index", per="shard")
-def check_stamps(task: Task, new: Shuffle[PackedStamps]) -> Checked:
+def check_stamps(task: Task, new: Shuffle[PackedStamps], stock: Stock | None) -> Checked:
     """Look for the stamps of the splits that have gone among those of the splits that have come."""
     shards = layout(task.spec).shards
-    found = matching(task)
+    places = stock.places if stock else [-1] * task.spec.snapshot.splits
     compares = task.spec.continues and _has_stamps(task)
-    last = _last_sections(task) if compares or found.kept else []
+    last = _last_sections(task) if compares or stock else []
     gone = Stamps.empty()
     if compares:
-        staying = set(found.kept.values())
+        staying = set(places)
         left = [section for place, section in enumerate(last) if place not in staying]
         gone = unpack_sections(PackedStamps, left).rows.unpacked() if left else gone
         gone = gone.where(shares_of(gone.mixes, shards) == task.index).without(new.rows.unpacked())
     came = iter(pack_sections(new))
-    splits = range(task.spec.snapshot.splits)
-    sections = [last[found.kept[split]] if split in found.kept else next(came) for split in splits]
+    sections = [last[place] if place >= 0 else next(came) for place in places]
     losses = Losses.of(gone)
     return Checked(
         stamps=task.blobs.put_sections(task.space, sections, task.index),

@@ -104,7 +104,8 @@ def summarize(
     highest = np.full((len(relations), 2), -1)
     highest[:, 0] = sampled
     nodes = len(arcs.bounds) - 1
-    most_lowest = np.minimum(arcs.repeats, NEIGHBOURS).sum() if len(arcs.repeats) else len(arcs.heads)
+    most_lowest = arcs.repeats.sum(dtype=np.int64) if len(arcs.repeats) else len(arcs.heads)
+    most_lowest = min(most_lowest, NEIGHBOURS * nodes * len(relations))
     sizes = {None: nodes, "relation_counts": len(arcs.heads), "lowest_counts": most_lowest + NEIGHBOURS}
     found = Summaries(*(np.empty(sizes[column.ragged_by], column.dtype) for column in schema(Summaries)))
     limits = np.array([max(reserve.sampled, reserve.unseen), reserve.sampled, reserve.last_time])
@@ -258,7 +259,8 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     columns = ([getattr(part, column.name) for part in parts] for column in schema(Summaries))
     sent = Summaries(*(np.concatenate(each) if len(each) > 1 else each[0] for each in columns))
     node_of_entry = take(node_of_row, runs_of(sent.relation_counts))
-    degrees = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
+    degrees, entries = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
+    entries = take(entries, runs_of(np.minimum(sent.edge_counts, NEIGHBOURS)))
     reserved, flags, first_times, signed, checksums = _merge(
         node_of_row,
         sent.reserved_degrees,
@@ -270,7 +272,7 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     ).T.copy()
     return Merged(
         degrees=degrees,
-        imprints=imprints.merge(degrees, sent.lowest, node_of_entry, sent.relations, sent.edge_counts),
+        imprints=imprints.merge(sent.lowest, entries, len(degrees.relations)),
         reserved_degrees=reserved,
         flags=flags.astype(np.uint8),
         first_times=first_times,

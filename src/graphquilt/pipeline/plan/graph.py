@@ -111,7 +111,7 @@ def _index(
     kept = survey_kept(identities=identified.identities, stock=stock) if identified and stock else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
-    checked = check_stamps(new=parsed.stamps)
+    checked = check_stamps(new=parsed.stamps, stock=stock)
     numbered = number(
         sent=parsed.keys,
         kept=kept.summaries if kept else None,
