@@ -14,7 +14,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import F64, I32, I64, Columns, Mask
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import distinct, few_distinct, table_size, take
+from graphquilt.kernels.grouping import distinct, table_size, take
 from graphquilt.kernels.randomness import derive, hashes, mix
 from graphquilt.method.recency import DAY, UNDATED
 
@@ -188,39 +188,28 @@ def count(blocks: Iterable[Edges], table: int, splits: int = 1, of_its_table: in
     days = np.empty(0, np.int64)
     for edges in blocks:
         of_days = combined(edges.relations + edges.days)
-        firsts, groups = few_distinct(of_days + edges.source_types + 3 * edges.target_types)
+        firsts, groups = distinct(of_days + edges.source_types + 3 * edges.target_types)
         days = np.union1d(days, of_days[firsts])
         most = _share_out(keys, len(days), fewest)
         found = Counts.concatenated([found, *_samples(edges, firsts, groups, most)]).merged(most)
     return replace(found, tables=np.full_like(found.tables, table))
 
 
-@kernel("i8[:, ::1](i8[::1], i8[::1], i8[::1])")
-def _keys_of(sources: I64, targets: I64, times: I64) -> I64:
-    """Those of the sources, of the targets, of the pairs, of the rows, and of the two events."""
-    keys = np.empty((6, len(times)), np.int64)
-    of_sources, of_targets, pairs, rows, source_events, target_events = keys
-    for at in range(len(times)):
-        of_sources[at], of_targets[at] = mix(0, sources[at]), mix(0, targets[at])
-    for at in range(len(times)):
-        pairs[at], rows[at] = mix(0, of_sources[at] ^ targets[at]), mix(0, times[at])
-    for at in range(len(times)):
-        source_events[at] = mix(EVENTS[0], rows[at] ^ sources[at])
-        target_events[at] = mix(EVENTS[1], rows[at] ^ targets[at])
-    for at in range(len(times)):
-        rows[at] = mix(0, rows[at] ^ pairs[at])
-    return keys
-
-
 def _samples(edges: Edges, firsts: I32, groups: I32, most: int) -> Iterator[Counts]:
     """The edges of a group have one relation, day and pair of types. It gives a sample of each kind."""
     none, zeros = np.zeros_like(edges.rows), np.zeros(len(firsts), np.int64)
     _, rows, times, _ = _sample(groups, none + HEAD, edges.rows, edges.times, none, zeros + EVERY_KEY, most)
-    kinds: list[I64 | int] = [edges.source_types[firsts], edges.target_types[firsts], PAIRS, ROWS, *EVENTS]
-    others = none, none, none, none, edges.targets * edges.rows, edges.sources * edges.rows
-    for kind, keys, summed in zip(
-        kinds, _keys_of(edges.sources, edges.targets, edges.times), others, strict=True
-    ):
+    sources, targets, moments = combined(edges.sources), combined(edges.targets), combined(edges.times)
+    pairs = hashes(0, sources ^ edges.targets)
+    kinds: list[tuple[I64 | int, I64, I64]] = [
+        (edges.source_types[firsts], sources, none),
+        (edges.target_types[firsts], targets, none),
+        (PAIRS, pairs, none),
+        (ROWS, hashes(0, moments ^ pairs), none),
+        (EVENTS[0], hashes(EVENTS[0], moments ^ edges.sources), edges.targets * edges.rows),
+        (EVENTS[1], hashes(EVENTS[1], moments ^ edges.targets), edges.sources * edges.rows),
+    ]
+    for kind, keys, summed in kinds:
         limits = zeros + EVERY_KEY
         chosen, *totals = _sample(groups, keys, edges.rows, edges.times, summed, limits, most)
         heads = Counts(

@@ -148,43 +148,24 @@ def table_size(rows: int) -> int:
     return size
 
 
-@kernel("UniTuple(i4[::1], 2)(i8[::1], i8[::1])")
-def _distinct_in_groups(words: I64, groups: I64) -> tuple[I32, I32]:
-    """`distinct`, within each of the ranges of rows that `groups` bounds."""
-    # A slot holds the word, and then 1 + its code. An empty slot is zero.
-    slots = np.empty((table_size(np.diff(groups).max()), 2), np.int64)
-    firsts = np.empty(len(words), np.int32)
-    codes = np.empty(len(words), np.int32)
-    found = 0
-    for g in range(len(groups) - 1):
-        mask = table_size(groups[g + 1] - groups[g]) - 1
-        slots[: mask + 1] = 0
-        for row in range(groups[g], groups[g + 1]):
-            if mask >= _CACHED_SLOTS:
-                prefetch(slots, mix(0, words[min(row + _AHEAD, len(words) - 1)]) & mask, 0)
-            word = words[row]
-            slot = np.uint64(mix(0, word) & mask)
-            while slots[slot, 1] and slots[slot, 0] != word:
-                slot = np.uint64(np.int64(slot) + 1 & mask)
-            if not slots[slot, 1]:
-                firsts[found] = row
-                found += 1
-                slots[slot, 0], slots[slot, 1] = word, found
-            codes[row] = slots[slot, 1] - 1
-    return firsts[:found], codes
-
-
+@kernel("UniTuple(i4[::1], 2)(i8[::1])")
 def distinct(words: I64) -> tuple[I32, I32]:
     """Return (firsts, codes): the first row of each distinct word, and each row's index into `firsts`."""
-    return _distinct_in_groups(words, np.array([0, len(words)]))
-
-
-def few_distinct(words: I64) -> tuple[I32, I32]:
-    """The same, for many rows that have few values. Each block's hash table then stays in the cache."""
-    blocks = np.append(np.arange(0, max(len(words), 1), _CACHED_SLOTS // 8), len(words))
-    firsts, codes = _distinct_in_groups(words, blocks)
-    of_all, codes_of_blocks = distinct(take(words, firsts))
-    return take(firsts, of_all), take(codes_of_blocks, codes)
+    slots = np.zeros((table_size(len(words)), 2), np.int64)  # Each holds a word, and then 1 + its code.
+    firsts, codes = np.empty(len(words), np.int32), np.empty(len(words), np.int32)
+    found, mask = 0, len(slots) - 1
+    for row, word in enumerate(words):
+        if mask >= _CACHED_SLOTS:
+            prefetch(slots, mix(0, words[min(row + _AHEAD, len(words) - 1)]) & mask, 0)
+        slot = np.uint64(mix(0, word) & mask)
+        while slots[slot, 1] and slots[slot, 0] != word:
+            slot = np.uint64(np.int64(slot) + 1 & mask)
+        if not slots[slot, 1]:
+            firsts[found] = row
+            found += 1
+            slots[slot, 0], slots[slot, 1] = word, found
+        codes[row] = slots[slot, 1] - 1
+    return firsts[:found], codes
 
 
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:

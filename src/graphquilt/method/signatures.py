@@ -100,7 +100,7 @@ def are_untrained(signatures: U8) -> Mask:
 
 
 def agreeing_lanes(before: U8, after: U8) -> I64:
-    return np.asarray(np.count_nonzero(before == after, axis=1))
+    return np.asarray(np.bitwise_count((before == after).view(np.uint32)).ravel().astype(np.int64))
 
 
 def have_changed(agreeing: I64, degrees_before: I64, degrees: I64) -> Mask:

@@ -230,13 +230,13 @@ def compare_with_last_run(
     # Weights that fade or jitter keep crossing powers of two, which the signatures take for other edges.
     agreeing[~rewired & (degrees > 0)] = signatures.LANES
     changed = signatures.have_changed(agreeing, before.degrees, degrees)
-    is_overdue = signatures.have_left(before.baselines, signed.signatures, degrees)
     uprooted = (2 * degrees <= before.degrees) & (agreeing < signatures.LANES) & (before.degrees > 0)
     uprooted |= relation_counts < before.relation_counts
     # The refreshes of 0.5 left a baseline for each node that they rewired, which counts as changed tonight.
-    changed |= is_overdue
-    rewired |= before.baselines != 0
-    uprooted |= before.baselines == _UPROOTED
+    if before.baselines.any():
+        changed |= signatures.have_left(before.baselines, signed.signatures, degrees)
+        rewired |= before.baselines != 0
+        uprooted |= before.baselines == _UPROOTED
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(rows),

@@ -14,7 +14,7 @@ from graphquilt.checks.overlap import Night, compare, log_of, new_rows
 from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
 from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
-from graphquilt.kernels.grouping import few_distinct, take
+from graphquilt.kernels.grouping import distinct, take
 from graphquilt.method.expiry import Expiry
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
@@ -60,7 +60,7 @@ def merge_days(task: Task, new: Shuffle[SplitCounts], stock: Stock | None) -> Me
         by_split = SplitCounts.concatenated(
             [kept.where(take(np.array(stock.is_live), kept.tables)), by_split]
         )
-    firsts, tables = few_distinct(by_split.table_names)
+    firsts, tables = distinct(by_split.table_names)
     by_table = replace(Counts.concatenated([by_split]), tables=take(by_split.tables[firsts], tables))
     return Merged(by_split, by_table.of_a_shard(layout(task.spec).shards))
 

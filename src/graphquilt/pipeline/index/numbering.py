@@ -96,8 +96,7 @@ def number(
         merged.imprints, merged.degrees, keys, list(labels.types), surveyed, shards
     )
     # Training must learn nothing of a reserved edge, even from a handle's grade or the choice of landmarks.
-    all_degrees = merged.degrees.of()
-    degrees = all_degrees - merged.reserved_degrees
+    degrees = merged.degrees.of() - merged.reserved_degrees
 
     # The landmarks get the first ranks, and the other nodes follow in their random order.
     quota = landmarks.quota(len(keys), shards, task.spec.settings.nodes_per_landmark)
@@ -105,11 +104,7 @@ def number(
     order, _ = group((~chosen).astype(np.int32), 2)
     ranks = np.append(inverse(order), np.int32(-1))
     keys, signed, by_relation = keys.take(order), merged.signed.take(order), merged.degrees.take(order)
-    degrees, all_degrees, last_rows = (
-        take(degrees, order),
-        take(all_degrees, order),
-        take(found.last_rows, order),
-    )
+    degrees, all_degrees, last_rows = take(degrees, order), by_relation.of(), take(found.last_rows, order)
     arc_flags, first_times = take(merged.flags, order), take(merged.first_times, order)
     local = handles.make(np.arange(len(keys)), keys.types, degrees)
     has_edges, is_trained = all_degrees > 0, degrees > 0
@@ -195,9 +190,7 @@ def _count(
         connected[name] = {kind: count for kind, count in zip(labels.types, counts, strict=False) if count}
         at_hubs[name] = beyond_hubs(degrees.edge_counts[entries], labels.relations[name].count)
     by_type_code = np.bincount(types, minlength=len(labels.types)).tolist()
-    hubs = find_hubs(
-        last, last_rows, degrees, {name: labels.relations[name].count for name in relations}, task.index
-    )
+    hubs = find_hubs(last, last_rows, degrees, {name: n for name, n in labels.rows.items() if n}, task.index)
     return NodeCounts(
         by_type_code=by_type_code,
         connected=connected,
