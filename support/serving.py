@@ -37,7 +37,10 @@ def expected_answer(run: Run, path: str, body: dict, stock: tuple | None = None)
         else:
             exclude = [_typed(run, among, body["exclude"][at])] if "exclude" in body else None
             only = stock and _stock(run, among, stock)
-            [ranking] = run.recommend(type, [id], among, k, exclude=exclude, only=only, relation=relation)
+            context = [_typed(run, among, body["context"][at])] if "context" in body else None
+            [ranking] = run.recommend(
+                type, [id], among, k, exclude=exclude, context=context, only=only, relation=relation
+            )
             result["items"] = items(ranking)
         results.append(result)
     return {"run": run.id, "results": results}

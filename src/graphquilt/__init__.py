@@ -177,6 +177,7 @@ def serve(
     host: str = "127.0.0.1",
     workers: int = 1,
     only: "Mapping[str, str | os.PathLike[str]] | None" = None,
+    attributes: "Mapping[str, str | os.PathLike[str]] | None" = None,
     max_bad_rows: float = 0,
     preload: "Sequence[str]" = (),
     approximate: bool = False,
@@ -197,6 +198,8 @@ def serve(
         host: The address to bind. Any but loopback needs a token.
         workers: How many processes answer. Each can use about a core, and has its own copy of what it reads.
         only: For some types, a file of the ids that searches may offer. It is read again when it changes.
+        attributes: For some types, a table with the column `id`, whose other columns a request's `where` may
+            name. It too is read again when it changes.
         max_bad_rows: How many rows of such a file may be skipped as bad; below 1, what share of them.
         preload: Types to keep in memory, however large, so that no request about them reads the home.
         approximate: What a request that does not say is taken to want. See `Run.recommend`.
@@ -214,6 +217,7 @@ def serve(
         "port": port,
         "workers": workers,
         "only": only or {},
+        "attributes": attributes or {},
         "max_bad_rows": max_bad_rows,
         "preload": preload,
         "approximate": approximate,

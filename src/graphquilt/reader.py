@@ -10,7 +10,7 @@ import os
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import compress
-from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar, Unpack, cast, overload
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeAlias, TypeVar, Unpack, cast, overload
 
 import numpy as np
 import pyarrow as pa
@@ -52,6 +52,7 @@ from graphquilt.published.ids import (
     plain_ids,
     unknown,
 )
+from graphquilt.published.matching import Matches
 from graphquilt.published.overlay import night_of, read_contents
 from graphquilt.published.rankings import Answer, Measure, Neighbour, Rankings
 from graphquilt.published.scan import all_sources, batches
@@ -66,6 +67,8 @@ if TYPE_CHECKING:
     from graphquilt.tabulating import How
 
 log = logging.getLogger(__name__)
+
+Only: TypeAlias = Ids | Stock | Matches | None
 
 
 class Found(NamedTuple):
@@ -340,7 +343,7 @@ class Run(Analyses):
         *,
         exclude: Iterable[Ids] | Mapping[Any, Ids] | None = None,
         context: Iterable[Ids] | Mapping[Any, Ids] | None = None,
-        only: Ids | Stock | None = None,
+        only: Only = None,
         relation: str | None = None,
         # Scans 16,000 nodes or more in place of all. Off, because one list may then lack much of the best.
         # Turn it on among millions of targets. See journal/exact-unless-asked.md.
@@ -498,7 +501,7 @@ class Run(Analyses):
         among: str | None = None,
         k: int = 10,
         *,
-        only: Ids | Stock | None = None,
+        only: Only = None,
         approximate: bool = False,
         exact: bool | None = None,
     ) -> Answer[Neighbour]: ...
@@ -511,7 +514,7 @@ class Run(Analyses):
         among: str | None = None,
         k: int = 10,
         *,
-        only: Ids | Stock | None = None,
+        only: Only = None,
         approximate: bool = False,
         exact: bool | None = None,
     ) -> Rankings: ...
@@ -523,7 +526,7 @@ class Run(Analyses):
         among: str | None = None,
         k: int = 10,
         *,
-        only: Ids | Stock | None = None,
+        only: Only = None,
         approximate: bool = False,
         exact: bool | None = None,
     ) -> Answer[Neighbour] | Rankings:
@@ -560,7 +563,7 @@ class Run(Analyses):
         # nodes over near ones. Turn it on to recommend. See journal/bias-and-degrees.md.
         with_bias: bool = False,
         relation: str | None = None,
-        only: Ids | Stock | None = None,
+        only: Only = None,
         approximate: bool = False,
         exact: bool | None = None,
     ) -> Rankings:
@@ -602,13 +605,17 @@ class Run(Analyses):
         resident.load(self.blobs, self.manifest, self.kind(type), self._blocks)
 
     def _search(
-        self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Ids | Stock | None
+        self, search: Search, queries: F32, excluded: Sequence[set[Id]], only: Only
     ) -> tuple[list[list[Neighbour]], Measure | None]:
         check_counts(k=search.k)
         nodes, stock = self.kind(search.type).nodes, self._allowed(search.type, only)
 
         def get_cells() -> Cells:
-            return self._index(search.type, search.relation).cells(stock)
+            cells = self._index(search.type, search.relation).cells(stock)
+            return only.among(cells, self.kind(search.type)) if isinstance(only, Matches) else cells
+
+        if isinstance(only, Matches):
+            search = search._replace(exact=True)
 
         cells, search = get_cells(), search._replace(k=min(search.k, nodes))
         if search.type in (hidden := self._hidden).types:
@@ -619,7 +626,9 @@ class Run(Analyses):
         is_approximate = search.exact is False and cells.router
         return found, search.measure(get_cells, queries, excluded, found) if is_approximate else None
 
-    def _allowed(self, among: str, only: Ids | Stock | None) -> Stock | None:
+    def _allowed(self, among: str, only: Only) -> Stock | None:
+        if isinstance(only, Matches):
+            only = only.stock
         if not isinstance(only, Stock):
             return None if only is None else self.stock(among, only)
         return only.of(self.kind(among))

@@ -24,6 +24,10 @@ def serve(
         list[str] | None,
         Option(metavar="TYPE=FILE", help="Searches offer only these ids. It is read again when it changes."),
     ] = None,
+    attributes: Annotated[
+        list[str] | None,
+        Option(metavar="TYPE=TABLE", help="Has the column id, and those that a request's `where` may name."),
+    ] = None,
     # Spares requests every read of the home. Off, because each worker then holds the whole type, at 400 to
     # 550 bytes a node. Turn it on if that fits. See journal/a-page-from-memory.md.
     preload: Annotated[
@@ -47,7 +51,8 @@ def serve(
             port=port,
             host=host,
             workers=workers,
-            only=_stock_files(only or []),
+            only=_by_type("--only", only or []),
+            attributes=_by_type("--attributes", attributes or []),
             max_bad_rows=flags["max_bad_rows"] or 0,
             preload=preload or (),
             approximate=approximate,
@@ -60,11 +65,11 @@ def serve(
         server.wait()
 
 
-def _stock_files(assignments: list[str]) -> dict[str, str]:
+def _by_type(flag: str, assignments: list[str]) -> dict[str, str]:
     files = {}
     for assignment in assignments:
         type, _, file = assignment.partition("=")
         if not file or type in files:
-            raise UsageError(f"--only {assignment}: expected TYPE=FILE, at most once for each type")
+            raise UsageError(f"{flag} {assignment}: expected TYPE=FILE, at most once for each type")
         files[type] = file
     return files

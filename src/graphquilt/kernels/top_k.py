@@ -247,6 +247,7 @@ def _scan(
     integers: I8 = codes.view(np.int8)
     words: F32 = codes.view(np.float32)  # The last of a row is its scale.
     heap_bounds, _, heaped_scores = heaps
+    allowed = rules[2]
     rounded = np.empty(queries.shape, np.uint8)
     rounded_words = rounded.view(np.float32)
     steps = np.zeros(len(queries), np.float32)
@@ -265,6 +266,8 @@ def _scan(
         if len(asking) < _FEWEST_FOR_TILES or ends[span] - starts[span] < TILE[0]:
             for query in asking:
                 for row in range(starts[span], ends[span]):
+                    if len(allowed) and not allowed[names[row]]:
+                        continue
                     prefetch(integers, row + _ROWS_AHEAD, 0)
                     prefetch(integers, row + _ROWS_AHEAD, DIMENSION // 2)
                     score = _score(queries, query, integers, words, row, bias_weight * biases[row])

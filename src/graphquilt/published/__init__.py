@@ -8,6 +8,7 @@ lookup     a few nodes, by their keys
 resident   the nodes of a type in memory, for lookups
 scan       all the nodes, as Arrow batches
 index      one type's cells, as a reader holds them
+matching   the nodes whose attributes meet a condition
 cell_cache the cells that are in memory
 filters    the files and tables that give a search its exclusions or its stock, with `lines` for text
 filter_rule when those are obeyed, and when refused

@@ -8,6 +8,7 @@ options      what the user asks for
 server       the server's process: it owns the port, keeps the workers alive, and logs what is amiss
 watcher      which run and which stock lists should be served
 stock        reading a stock list, though someone may be writing it
+attributes   reading a table of attributes, for requests with `where`
 rollout      which editions the workers load, and when they switch
 shared       the memory that they all share
 editions     a worker's loaded editions, and which of them is served

@@ -10,13 +10,14 @@ import numpy as np
 import pyarrow as pa
 
 from graphquilt.analysis.edges import degrees_or_zero
-from graphquilt.errors import UnknownNodeError
+from graphquilt.errors import UnavailableError, UnknownNodeError, UsageError
 from graphquilt.inputs.erased import Erased
 from graphquilt.kernels.columns import F32
 from graphquilt.published.filter_rule import as_ids_of, ids_from_text
 from graphquilt.published.format import NodeType
 from graphquilt.published.ids import Id, id_array, id_from_text
 from graphquilt.published.index import some_ids
+from graphquilt.published.matching import Attributes, Condition, Matches
 from graphquilt.published.rankings import Neighbour, Rankings
 from graphquilt.published.search import MEASURED_LISTS
 from graphquilt.published.stock import Stock
@@ -70,9 +71,19 @@ class RecentNodes:
 class Answers:
     """Threads may share it."""
 
-    def __init__(self, run: Run, stock: Mapping[str, pa.Array], alike: "Answers | None" = None) -> None:
-        """From an edition of the same night, it takes over the lists that are unchanged."""
+    def __init__(
+        self,
+        run: Run,
+        stock: Mapping[str, pa.Array],
+        attributes: Mapping[str, Attributes | None],
+        alike: "Answers | None" = None,
+    ) -> None:
+        """From an edition of the same night, it takes over the lists that are unchanged.
+
+        All editions share the `attributes`, which are replaced as new ones come.
+        """
         self.run = run
+        self._attributes = attributes
         self.recent = RecentNodes()
         self._erased: Erased | None = None
         self.searched: set[Searched] = set()
@@ -113,7 +124,7 @@ class Answers:
     def warm(self, preload: Collection[str], searched: Set[Searched], probes: Iterable[Probe]) -> None:
         """Read what the first requests would wait for, and load the kernels that they need."""
         smallest = min(self.run.types.values(), key=lambda kind: kind.nodes)
-        expected = {*searched, *map(Searched, [*preload, *self._stock])}
+        expected = {*searched, *map(Searched, [*preload, *self._stock, *self._attributes])}
         if not expected and smallest.nodes <= _ALWAYS_PRELOADED:
             expected = {Searched(smallest.name)}
         possible = [each for each in expected if self._has(each.among, each.relation)]
@@ -123,16 +134,25 @@ class Answers:
             only = self._only(among, relation, in_stock)
             if (among, relation, in_stock) in self._warmed:
                 continue
-            if among in preload or nodes <= _ALWAYS_PRELOADED:
+            if among in preload or among in self._attributes or nodes <= _ALWAYS_PRELOADED:
                 self.run.preload(among, relation, only=only)
             [found] = self.run.nearest(np.ones(DIMENSION), among, relation=relation, approximate=True)
             sources = [each.id for each in found[:1]]
             self.run.recommend(among, sources, among, relation=relation, only=only, approximate=True)
+        for type, attributes in self._attributes.items():
+            if attributes:
+                self.warm_for(type, attributes)
         for type in self.run.types.keys() & set(preload):
             self.run.preload_lookups(type)
         for probe in probes:
             if probe.type in self.run.types and self._has(probe.searched.among, probe.searched.relation):
                 self.measure(probe)
+
+    def warm_for(self, type: str, attributes: Attributes) -> None:
+        """Find their nodes in the cells of each kind of search."""
+        for searched in [each for each in self.searched.copy() if each.among == type]:
+            nobody = Matches(self._only(*searched), attributes, ((attributes.columns[0], ()),))
+            self.run.nearest(np.ones(DIMENSION), type, relation=searched.relation, only=nobody)
 
     def measure(self, probe: Probe) -> None:
         """Once for each edition. Those that wait need not measure it too."""
@@ -177,12 +197,13 @@ class Answers:
         sources: Sequence[tuple[str, Sequence[str] | None, Sequence[str] | None]],
         type: str,
         searched: Searched,
+        condition: Condition,
         k: int,
         approximate: bool,
     ) -> list[api.Ranking]:
         """Each source is an id, those to exclude for it, and its context if the request has one."""
         among, relation, _ = searched
-        targets, only = self.run.kind(among), self._only(*searched)
+        targets, only = self.run.kind(among), self._matching(searched, condition)
         lists = self.run.recommend(
             type,
             id_array(self.run.kind(type), self._parsed(type, [id for id, _, _ in sources])),
@@ -200,9 +221,15 @@ class Answers:
         ]
 
     def similar(
-        self, ids: Sequence[str], type: str, searched: Searched, k: int, approximate: bool
+        self,
+        ids: Sequence[str],
+        type: str,
+        searched: Searched,
+        condition: Condition,
+        k: int,
+        approximate: bool,
     ) -> list[api.Ranking]:
-        only, parsed = self._only(*searched), self._parsed(type, ids)
+        only, parsed = self._matching(searched, condition), self._parsed(type, ids)
 
         def search(some: list[Id]) -> Rankings:
             return self.run.similar(type, some, searched.among, k, only=only, approximate=approximate)
@@ -219,7 +246,7 @@ class Answers:
         ]
 
     def nearest(self, asked: api.Nearest, approximate: bool) -> list[api.Ranking]:
-        only = self._only(asked.among, asked.relation, asked.in_stock)
+        only = self._matching(Searched(asked.among, asked.relation, asked.in_stock), asked.condition)
         rankings = self.run.nearest(
             asked.vectors,
             asked.among,
@@ -234,6 +261,16 @@ class Answers:
     def fold_in(self, edges: Sequence[api.Edge]) -> list[float]:
         ends = [(edge.type, id_from_text(self.run.kind(edge.type), edge.id), edge.weight) for edge in edges]
         return list(self.run.fold_in(ends).tolist())
+
+    def _matching(self, searched: Searched, condition: Condition) -> Stock | Matches | None:
+        only = self._only(*searched)
+        if not condition:
+            return only
+        if self.run.kind(searched.among).name not in self._attributes:
+            raise UsageError(f"where: the server was given no --attributes of {searched.among}")
+        if (attributes := self._attributes[searched.among]) is None:
+            raise UnavailableError("the attributes are not read yet; the server's log says why")
+        return Matches(only, attributes, condition)
 
     def _only(self, among: str, relation: str | None, in_stock: bool) -> Stock | None:
         """The stock list for a search, whose kind is noted so that the next edition is warmed for it."""

@@ -10,6 +10,7 @@ from graphquilt.settings import DIMENSION
 MOST_BODY_BYTES: Final = 1 << 20
 MOST_IDS: Final = 1000
 MOST_SEARCHES: Final = 100
+MOST_COLUMNS: Final = 16
 MOST_K: Final = 1000
 MOST_RESULTS: Final = 10_000
 """Of all the searches in one request. An excluded id counts too, since a search may have to find it first."""
@@ -23,6 +24,17 @@ def _as_text(given: object) -> object:
     return str(given)
 
 
+def _as_values(given: object) -> object:
+    values = given if isinstance(given, list) else [given]
+    return [str(each).lower() if isinstance(each, bool) else _as_text(each) for each in values]
+
+
+_Value = str | int | bool
+Values = Annotated[
+    list[str],
+    Field(max_length=MOST_IDS),
+    BeforeValidator(_as_values, json_schema_input_type=_Value | list[_Value]),
+]
 Id = Annotated[str, BeforeValidator(_as_text, json_schema_input_type=str | int)]
 Vector = Annotated[list[float], Field(min_length=DIMENSION, max_length=DIMENSION)]
 
@@ -48,6 +60,15 @@ class _Search(Question):
     """Whether to keep to the server's stock list of the type that is searched, if it has one."""
     approximate: bool | None = None
     """Whether a few of the best may be missed, for speed. By default, only if the server was started so."""
+    where: dict[str, Values] = Field(default_factory=dict, max_length=MOST_COLUMNS)
+    """Offer only nodes that have, in each of these columns of the server's attributes, one of its values.
+
+    Such a search is always exact.
+    """
+
+    @property
+    def condition(self) -> tuple[tuple[str, tuple[str, ...]], ...]:
+        return tuple(sorted((column, tuple(values)) for column, values in self.where.items()))
 
     def results(self) -> int:
         raise NotImplementedError

@@ -133,7 +133,7 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     threads = defaultdict[str | None, ThreadPoolExecutor](lambda: ThreadPoolExecutor(THREADS))
 
     def is_approximate(asked: api.Recommend | api.Similar | api.Nearest) -> bool:
-        return editions.approximate if asked.approximate is None else asked.approximate
+        return not asked.where and (editions.approximate if asked.approximate is None else asked.approximate)
 
     async def answer(edition: Answers, results: list[api.Ranking], probe: Probe | None) -> Response:
         if probe and probe not in edition.accuracies:
@@ -157,7 +157,9 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
         edition = editions.served()
         sources = list(zip_longest(asked.ids, asked.exclude, asked.context))
         searched, approximate = Searched(asked.among, asked.relation, asked.in_stock), is_approximate(asked)
-        results = await batcher.call(edition.recommend, sources, asked.type, searched, asked.k, approximate)
+        results = await batcher.call(
+            edition.recommend, sources, asked.type, searched, asked.condition, asked.k, approximate
+        )
         return await answer(edition, results, Probe(asked.type, True, searched) if approximate else None)
 
     @app.post("/v1/similar", response_model=api.Rankings)
@@ -166,7 +168,9 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
         edition = editions.served()
         among = asked.among or asked.type  # Many generated clients send "" for a string that is not set.
         searched, approximate = Searched(among, None, asked.in_stock), is_approximate(asked)
-        results = await batcher.call(edition.similar, asked.ids, asked.type, searched, asked.k, approximate)
+        results = await batcher.call(
+            edition.similar, asked.ids, asked.type, searched, asked.condition, asked.k, approximate
+        )
         return await answer(edition, results, Probe(asked.type, False, searched) if approximate else None)
 
     @app.post("/v1/nearest", response_model=api.Rankings)

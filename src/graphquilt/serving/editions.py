@@ -5,6 +5,7 @@ import mmap
 import os
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Final, NamedTuple, Self
 
@@ -14,6 +15,7 @@ from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.erased import Erased
 from graphquilt.paths import memory_file
 from graphquilt.pin import Chosen
+from graphquilt.published.matching import Attributes
 from graphquilt.reader import Run
 from graphquilt.runs.records import RunRecord
 from graphquilt.serving.answers import Answers
@@ -29,26 +31,34 @@ class Edition(NamedTuple):
     run: Chosen
     stock: dict[str, pa.Array]
 
-    @contextmanager
-    def written(self) -> Iterator[int]:
-        """The descriptor of a file in memory, which holds an Arrow table of one row of lists."""
+    @property
+    def table(self) -> pa.Table:
+        """It has one row of lists."""
         lists = {type: pa.LargeListArray.from_arrays([0, len(ids)], ids) for type, ids in self.stock.items()}
         run = {"record": self.run.record.model_dump_json(), "generation": self.run.generation}
-        table = pa.table(lists, metadata=run)
-        with os.fdopen(memory_file("edition"), "wb") as file:
-            with pa.ipc.new_file(file, table.schema) as writer:
-                writer.write_table(table)
-            file.flush()
-            yield file.fileno()
+        return pa.table(lists, metadata=run)
 
     @classmethod
-    def read(cls, descriptor: int) -> Self:
-        """It closes the descriptor."""
-        with os.fdopen(descriptor, "rb"):
-            table = pa.ipc.open_file(pa.py_buffer(mmap.mmap(descriptor, 0))).read_all()
+    def of(cls, table: pa.Table) -> Self:
         run = table.schema.metadata
         chosen = Chosen(RunRecord.model_validate_json(run[b"record"]), run[b"generation"].decode())
         return cls(chosen, {type: table[type][0].values for type in table.column_names})
+
+
+@contextmanager
+def written(table: pa.Table) -> Iterator[int]:
+    """The descriptor of a file in memory, for another process."""
+    with os.fdopen(memory_file("table"), "wb") as file:
+        with pa.ipc.new_file(file, table.schema) as writer:
+            writer.write_table(table)
+        file.flush()
+        yield file.fileno()
+
+
+def mapped(descriptor: int) -> pa.Table:
+    """It closes the descriptor."""
+    with os.fdopen(descriptor, "rb"):
+        return pa.ipc.open_file(pa.py_buffer(mmap.mmap(descriptor, 0))).read_all()
 
 
 def let_go_later(run: Run) -> None:
@@ -67,6 +77,8 @@ class Editions:
         self.erased = Erased()
         self._options = options
         self._loaded: dict[int, Answers] = {}
+        self._attributes: dict[str, Attributes | None] = dict.fromkeys(options.attributes)
+        self._in_turn = ThreadPoolExecutor(1)
 
     def served(self) -> Answers:
         """A request asks once, and keeps to what it gets."""
@@ -94,7 +106,7 @@ class Editions:
             run = alike.run._at(edition.run)
         else:
             run = Run(self._options.home, edition.run)
-        answers = Answers(run, edition.stock, alike)
+        answers = Answers(run, edition.stock, self._attributes, alike)
         served = self._loaded.get(int(self.shared.edition))
         searched, probes = (served.searched.copy(), served.accuracies.copy()) if served else (set(), {})
         try:
@@ -106,6 +118,18 @@ class Editions:
                 raise
             log.warning("some searches may fail: %s", error)
         self._loaded[number] = answers
+
+    def take(self, type: str, attributes: Attributes) -> None:
+        """Requests keep to the last ones until these are warm."""
+
+        def replace() -> None:
+            try:
+                self.served().warm_for(type, attributes)
+            finally:
+                self._attributes[type] = attributes
+
+        self._attributes[type] = self._attributes[type] or attributes
+        self._in_turn.submit(replace)
 
     def drop(self, number: int) -> None:
         let_go_later(self._loaded.pop(number).run)

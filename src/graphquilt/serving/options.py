@@ -17,19 +17,20 @@ from pydantic import (
 )
 
 from graphquilt.home import Home
-from graphquilt.paths import local_path
+from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import Frozen
 
 TOKEN_VARIABLE: Final = "GRAPHQUILT_TOKEN"
 
 
 class Order(StrEnum):
-    """What a worker is told. The first three name an edition. A load and a list bring a descriptor."""
+    """What a worker is told. The first three name an edition. All that bring data bring a descriptor."""
 
     LOAD = auto()
     LOAD_WHAT_IS_LEFT = auto()
     DROP = auto()
     ERASE = auto()
+    TAKE_ATTRIBUTES = auto()
     ANSWER = auto()
 
 
@@ -37,6 +38,11 @@ _File = Annotated[
     Path, AfterValidator(lambda path: local_path(path, "it must be a file").expanduser().absolute())
 ]
 """Links are not resolved, since that is how Kubernetes and others replace a file."""
+
+
+def _table_at(given: object) -> str:
+    refuse_secrets(text := str(given))
+    return text if "://" in text or not text else str(Path(text).expanduser().absolute())
 
 
 class ServerOptions(Frozen):
@@ -49,6 +55,7 @@ class ServerOptions(Frozen):
     port: int = Field(ge=0, le=65_535)
     workers: int = Field(ge=1)
     only: dict[str, _File]
+    attributes: dict[str, Annotated[str, BeforeValidator(_table_at)]]
     max_bad_rows: float = Field(ge=0)
     preload: tuple[str, ...]
     approximate: bool

@@ -21,8 +21,10 @@ import pyarrow as pa
 
 from graphquilt.inputs.erased import Erased
 from graphquilt.paths import PYTHON, memory_file
+from graphquilt.published.matching import Attributes
 from graphquilt.reader import Run
-from graphquilt.serving.editions import Edition, let_go_later
+from graphquilt.serving.attributes import AttributesWatcher
+from graphquilt.serving.editions import Edition, let_go_later, written
 from graphquilt.serving.options import TOKEN_VARIABLE, Order, ServerOptions
 from graphquilt.serving.shared import Shared
 from graphquilt.serving.stock import StockWatcher
@@ -74,6 +76,7 @@ class Worker:
         self._last_beat = int(self._beats[0])
         self._takes_requests = False
         self._erased = ""
+        self._attributes: dict[str, Attributes] = {}
         self.pipe, theirs = Pipe()
         descriptors = theirs.fileno(), listener.fileno(), shared.descriptor
         environment = {name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE}
@@ -110,7 +113,9 @@ class Worker:
             is_busy = any(load.edition.run.night == edition.run.night for load in self.loading.values())
             has_just_failed = number in self.failures and now < self.failures[number].time + _RETRY_SECONDS
             if not (number in self.loaded or is_busy or has_just_failed):
-                with edition.written() as descriptor:  # A paused worker's pipe has no room for the lists.
+                with written(
+                    edition.table
+                ) as descriptor:  # A paused worker's pipe has no room for the lists.
                     order = Order.LOAD_WHAT_IS_LEFT if number in despite_losses else Order.LOAD
                     self._send(f"{order} {number}", descriptor)
                 self.loading[number] = Load(edition, now)
@@ -127,6 +132,12 @@ class Worker:
                 file.seek(0)
                 self._send(Order.ERASE, file.fileno())
             self._erased = erased.digest
+
+    def hand_over(self, type: str, attributes: Attributes) -> None:
+        if self._attributes.get(type) is not attributes:
+            with written(attributes.table) as descriptor:
+                self._send(f"{Order.TAKE_ATTRIBUTES} {type}", descriptor)
+            self._attributes[type] = attributes
 
     def take_requests(self) -> None:
         if not self._takes_requests:
@@ -165,7 +176,13 @@ class Planned(NamedTuple):
 
 
 class Rollout:
-    def __init__(self, runs: RunWatcher, stock: Mapping[str, StockWatcher], shared: Shared) -> None:
+    def __init__(
+        self,
+        runs: RunWatcher,
+        stock: Mapping[str, StockWatcher],
+        attributes: Mapping[str, AttributesWatcher],
+        shared: Shared,
+    ) -> None:
         self.served: Planned | None = None
         self._next: Planned | None = None
         self._prepared: Planned | None = None
@@ -173,6 +190,7 @@ class Rollout:
         """When the workers had loaded the prepared one."""
         self._runs = runs
         self._stock = stock
+        self._attributes = attributes
         self._shared = shared
         self._numbers = count(1)
 
@@ -187,7 +205,8 @@ class Rollout:
             self._switch(self._next, workers)
         if self.served:
             versions = self.served.run, *self.served.stock.values()
-            self._shared.up_to_date_at[...] = min(each.current_at for each in versions)
+            tables = (each.latest.current_at if each.latest else 0 for each in self._attributes.values())
+            self._shared.up_to_date_at[...] = min([*(each.current_at for each in versions), *tables])
         self._instruct(workers)
 
     def _lists_for(self, run: Version[Run] | None) -> dict[str, Version[pa.Array]]:
@@ -259,6 +278,9 @@ class Rollout:
         despite_losses = [] if is_answering else [self.served.number] if self.served else list(wanted)
         for worker in workers:
             worker.tell_of(self._runs.erased)
+            for type, watcher in self._attributes.items():
+                if watcher.latest:
+                    worker.hand_over(type, watcher.latest.value)
             worker.work_towards(wanted, despite_losses)
             if worker.is_serving or (worker.failures and not is_answering):  # A 503 is better than silence.
                 worker.take_requests()

@@ -14,6 +14,7 @@ from typing import Any, BinaryIO, Final, Self
 
 from graphquilt.errors import GraphquiltError, UsageError, describe
 from graphquilt.paths import memory_file
+from graphquilt.serving.attributes import AttributesWatcher
 from graphquilt.serving.options import ServerOptions, is_loopback
 from graphquilt.serving.rollout import Rollout, Worker
 from graphquilt.serving.shared import Shared
@@ -54,8 +55,12 @@ class Server:
                 type: stack.enter_context(closing(StockWatcher(type, path, self._runs, options.max_bad_rows)))
                 for type, path in options.only.items()
             }
-            self._watchers: list[Watcher[Any]] = [self._runs, *self._stock.values()]
-            self._rollout = Rollout(self._runs, self._stock, self._shared)
+            attributes = {
+                type: AttributesWatcher(type, source, options.max_bad_rows)
+                for type, source in options.attributes.items()
+            }
+            self._watchers: list[Watcher[Any]] = [self._runs, *self._stock.values(), *attributes.values()]
+            self._rollout = Rollout(self._runs, self._stock, attributes, self._shared)
             stack.callback(self._end_workers)
             self._start()
             self._stack = stack.pop_all()
@@ -91,7 +96,7 @@ class Server:
             except (GraphquiltError, OSError) as error:
                 watcher.problem = describe(error)
         if run := self._runs.run:
-            for type in self._options.preload:
+            for type in (*self._options.preload, *self._options.attributes):
                 run.kind(type)
         else:
             log.info("waiting for a run to be published", extra={"home": self._options.home})
@@ -152,7 +157,7 @@ class Server:
         yield from filter(None, (watcher.problem for watcher in self._watchers))
         yield from (each.reason for worker in self._workers.values() for each in worker.failures.values())
         if served := self._rollout.served:
-            for watcher, version in zip(self._watchers, [served.run, *served.stock.values()], strict=True):
+            for watcher, version in zip(self._watchers, [served.run, *served.stock.values()], strict=False):
                 if time.time() - version.current_at > _STALE_SECONDS and not watcher.problem:
                     step = "loading" if watcher.latest not in (None, version) else "looking at"
                     yield f"we are still {step} {watcher.name}"

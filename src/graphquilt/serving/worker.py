@@ -21,9 +21,10 @@ import uvloop
 from graphquilt import logs
 from graphquilt.errors import brief, describe
 from graphquilt.inputs.erased import Erased
+from graphquilt.published.matching import Attributes
 from graphquilt.serving.app import THREADS, make_app
 from graphquilt.serving.connections import KEEP_ALIVE_SECONDS, accept
-from graphquilt.serving.editions import Edition, Editions
+from graphquilt.serving.editions import Edition, Editions, mapped
 from graphquilt.serving.guard import Guard
 from graphquilt.serving.options import Order, ServerOptions
 from graphquilt.serving.shared import Shared
@@ -42,7 +43,9 @@ def _obey(pipe: Connection, editions: Editions, slot: int, take_requests: Callab
     def load(number: int, descriptor: int, order: str) -> None:
         failure = ""
         try:
-            editions.load(number, Edition.read(descriptor), despite_losses=order == Order.LOAD_WHAT_IS_LEFT)
+            editions.load(
+                number, Edition.of(mapped(descriptor)), despite_losses=order == Order.LOAD_WHAT_IS_LEFT
+            )
         except Exception as error:
             failure = describe(error) or repr(error)
         with replying, suppress(ConnectionError):
@@ -59,6 +62,8 @@ def _obey(pipe: Connection, editions: Editions, slot: int, take_requests: Callab
             elif order == Order.ERASE:
                 with os.fdopen(recv_handle(pipe), "rb") as file:
                     editions.erased = Erased.model_validate_json(file.read())
+            elif order == Order.TAKE_ATTRIBUTES:
+                editions.take(number, Attributes(mapped(recv_handle(pipe))))
             elif order == Order.DROP:
                 editions.drop(int(number))
             else:
