@@ -67,20 +67,15 @@ def hash_ranges(hashes: I64, count: int) -> I32:
     return result
 
 
-@inline
-def _prefetch_text(text: U8, starts: I64, lengths: I32, row: int) -> None:
-    ahead = min(row + _AHEAD, len(starts) - 1)
-    prefetch_item(text, starts[ahead])
-    prefetch_item(text, starts[ahead] + lengths[ahead])
-
-
 @kernel("u1[::1](u1[::1], i8[::1], i4[::1])")
 def _gather_texts(text: U8, starts: I64, lengths: I32) -> U8:
     """Eight bytes are moved at a time, and the next string overwrites those that were too many."""
     gathered = np.empty(lengths.sum() + 8, np.uint8)
     done = 0
     for row, start in enumerate(starts):
-        _prefetch_text(text, starts, lengths, row)
+        ahead = min(row + _AHEAD, len(starts) - 1)
+        prefetch_item(text, starts[ahead])
+        prefetch_item(text, starts[ahead] + lengths[ahead])
         if start + lengths[row] + 8 <= len(text):
             for at in range(0, lengths[row], 8):
                 store_word(gathered, done + at, load_word(text, start + at))
@@ -117,6 +112,7 @@ def _are_equal(text: U8, one: int, other: int, length: int) -> bool:
 
 @kernel("UniTuple(i4[::1], 2)(i4[::1], i8[::1], i4[::1], u1[::1])")
 def _distinct(types: I32, words: I64, lengths: I32, text: U8) -> tuple[I32, I32]:
+    """Hashes only say where to look: every key is compared in full with the one that is found there."""
     hashed = np.zeros(len(words) + 3 * _STAGE, np.int64)
     start = 0
     for row in range(len(words)):
@@ -200,9 +196,8 @@ def _lengthen(text: U8, at: int, out: U8, done: int) -> None:
 
 @kernel("Tuple((i4[::1], u1[::1]))(i4[::1], u1[::1], b1)")
 def _respell(lengths: I32, text: U8, shortens: bool) -> tuple[I32, U8]:
-    out = np.empty(
-        len(text) + (0 if shortens else (_UUID - _SHORT) * (lengths == _SHORT).sum()) + 8, np.uint8
-    )
+    growth = 0 if shortens else (_UUID - _SHORT) * (lengths == _SHORT).sum()
+    out = np.empty(len(text) + growth + 8, np.uint8)
     new_lengths = lengths.copy()
     at = done = 0
     for row, length in enumerate(lengths):
@@ -283,13 +278,7 @@ class Keys(Columns):
 
     @classmethod
     def joined(cls, parts: Sequence["Keys"]) -> Self:
-        parts = parts or [cls.unhashed(np.empty(0, np.int32), pa.array([], pa.int64()))]
-        return cls(
-            types=np.concatenate([part.types for part in parts]),
-            words=np.concatenate([part.words for part in parts]),
-            lengths=np.concatenate([part.lengths for part in parts]),
-            text=np.concatenate([part.text for part in parts]),
-        )
+        return cls.concatenated(parts) if parts else cls.empty()
 
     def __len__(self) -> int:
         return len(self.words)

@@ -8,10 +8,8 @@ import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, RaggedBy
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, ranges, runs_of, scatter, spread, take
-
-_BLOCK_BITS = 13
-_BLOCK = 1 << _BLOCK_BITS
+from graphquilt.kernels.grouping import bounds_of, ranges, runs_of, take
+from graphquilt.kernels.simd import count_ones
 
 
 class Degrees(Columns):
@@ -24,16 +22,8 @@ class Degrees(Columns):
     @classmethod
     def count(cls, nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> tuple[Self, I32]:
         """Add up rows that each give a node so many edges of one relation. Returns each row's entry too."""
-        kinds = int(relations.max(initial=0)) + 1
-        # Sorting by blocks of nodes, and by relation within each, keeps the counting within the cache.
-        labels = nodes >> _BLOCK_BITS
-        labels *= kinds
-        labels += relations
-        places, bounds = spread(labels, ((node_count >> _BLOCK_BITS) + 1) * kinds)
-        entries = scatter(nodes, places)
-        return cls(*_add_up(entries, scatter(edge_counts, places), bounds, kinds, node_count)), take(
-            entries, places
-        )
+        counts, listed, sums, entries = _add_up(nodes, relations, edge_counts, node_count)
+        return cls(counts, listed, sums), entries
 
     @cached_property
     def nodes(self) -> I32:
@@ -95,41 +85,22 @@ def _entries(bounds: I64, relations: I32, rows: I32, wanted: I32) -> I32:
     return found
 
 
-@kernel("Tuple((i8[::1], i4[::1], i8[::1]))(i4[::1], i8[::1], i8[::1], i8, i8)")
-def _add_up(nodes: I32, edge_counts: I64, bounds: I64, kinds: int, node_count: int) -> tuple[I64, I32, I64]:
-    """The columns of `Degrees`. Each of the `nodes` is replaced with its row's entry.
-
-    The rows in `bounds` are those of one block of nodes and one relation.
-    So a node needs to remember only the last relation that it had, however many there are. For each block,
-    the first pass counts each node's relations, and the second fills in their entries.
-    """
+@kernel("Tuple((i8[::1], i4[::1], i8[::1], i4[::1]))(i4[::1], i4[::1], i8[::1], i8)")
+def _add_up(nodes: I32, relations: I32, edge_counts: I64, node_count: int) -> tuple[I64, I32, I64, I32]:
+    """A node has a bit for each relation, so an entry is found by counting the bits below its own."""
+    bits = np.zeros((node_count, (relations.max() >> 6) + 1 if len(nodes) else 0), np.int64)
     relation_counts = np.zeros(node_count, np.int64)
-    found = 0
-    relations = np.empty(len(nodes), np.int32)
-    sums = np.empty(len(nodes), np.int64)
-    last = np.empty(_BLOCK, np.int32)
-    entries = np.empty(_BLOCK, np.uint32)
-    for block in range((len(bounds) - 1) // kinds):
-        starts = bounds[block * kinds :]
-        counts = relation_counts[block * _BLOCK : (block + 1) * _BLOCK]
-        last[:] = -1
-        for relation in range(kinds):
-            for node in nodes[starts[relation] : starts[relation + 1]]:
-                at = node & (_BLOCK - 1)
-                counts[at] += last[at] != relation
-                last[at] = relation
-        last[:] = -1
-        first = found
-        for at in range(len(counts)):
-            entries[at] = found
-            found += counts[at]
-        sums[first:found] = 0
-        for relation in range(kinds):
-            for row in range(starts[relation], starts[relation + 1]):
-                at = nodes[row] & (_BLOCK - 1)
-                entries[at] += last[at] != relation
-                last[at] = relation
-                relations[entries[at] - 1] = relation
-                sums[entries[at] - 1] += edge_counts[row]
-                nodes[row] = entries[at] - 1
-    return relation_counts, relations[:found], sums[:found]
+    for row, node in enumerate(nodes.view(np.uint32)):
+        word, shift = np.uint32(relations[row] >> 6), relations[row] & 63
+        relation_counts[node] += ~bits[node, word] >> shift & 1
+        bits[node, word] |= 1 << shift
+    starts = np.cumsum(relation_counts) - relation_counts
+    sums = np.zeros(relation_counts.sum(), np.int64)
+    listed, entries = np.empty(len(sums), np.int32), np.empty_like(nodes)
+    for row, node in enumerate(nodes.view(np.uint32)):
+        entry = starts[node] + count_ones(bits[node, relations[row] >> 6] & (1 << (relations[row] & 63)) - 1)
+        for earlier in range(relations[row] >> 6):
+            entry += count_ones(bits[node, earlier])
+        entries[row], listed[np.uint64(entry)] = entry, relations[row]
+        sums[np.uint64(entry)] += edge_counts[row]
+    return relation_counts, listed, sums, entries

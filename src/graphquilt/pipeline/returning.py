@@ -43,14 +43,12 @@ class Whereabouts(Columns):
         )
 
 
-def are_returning(history: History, has_edges: Mask) -> Mask:
-    """Nodes without edges never move, so a catalogue full of them would hide what befell the others."""
-    return np.asarray((history.rows != NEW) & has_edges)
-
-
 def can_drift(history: History, has_edges: Mask) -> Mask:
-    """A node that is trained for the first time leaves a makeshift vector, which is no drift."""
-    return np.asarray(are_returning(history, has_edges) & ~history.was_idle)
+    """Nodes without edges never move, so a catalogue full of them would hide what befell the others.
+
+    A node that is trained for the first time leaves a makeshift vector, which is no drift.
+    """
+    return np.asarray((history.rows != NEW) & has_edges & ~history.was_idle)
 
 
 def evenly(ranks: I64, most: int) -> I64:

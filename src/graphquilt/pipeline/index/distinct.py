@@ -66,14 +66,6 @@ class Fingerprints(Frozen):
             sampled[names[code]].add(each)
         return cls(by_relation={name: sorted(some) for name, some in sampled.items()})
 
-    @classmethod
-    def merged(cls, samples: Iterable[Self]) -> Self:
-        by_relation = defaultdict[str, set[int]](set)
-        for sample in samples:
-            for name, fingerprints in sample.by_relation.items():
-                by_relation[name].update(fingerprints)
-        return cls(by_relation={name: sorted(some) for name, some in by_relation.items()})
-
 
 @inline
 def fingerprint(source: int, target: int) -> int:
@@ -98,9 +90,10 @@ def sum_rows(keys: I64, relations: I32, names: list[str], weights: F64, times: I
 
 def count_distinct(shares: Shares, samples: Iterable[Fingerprints]) -> DistinctEdges:
     """The samples may have more than these `shares`."""
-    found = Fingerprints.merged(samples).by_relation
-    limits = dict(zip(found, shares.limits(list(found)).tolist(), strict=True))
-    by_relation = {name: [each for each in some if each <= limits[name]] for name, some in found.items()}
+    limits = dict(zip(shares.rows, shares.limits(list(shares.rows)).tolist(), strict=True))
+    by_relation = defaultdict[str, set[int]](set)
+    for name, some in chain.from_iterable(sample.by_relation.items() for sample in samples):
+        by_relation[name].update(each for each in some if each <= limits[name])
     limit = _highest(shares.of_graph)
     descending = sorted((each for each in chain(*by_relation.values()) if each <= limit), reverse=True)
     return DistinctEdges(

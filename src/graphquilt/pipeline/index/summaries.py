@@ -261,25 +261,15 @@ def merge(parts: Sequence[Summaries], node_of_row: I32, nodes: int) -> Merged:
     node_of_entry = take(node_of_row, runs_of(sent.relation_counts))
     degrees, entries = Degrees.count(node_of_entry, sent.relations, sent.edge_counts, nodes)
     entries = take(entries, runs_of(np.minimum(sent.edge_counts, NEIGHBOURS)))
-    reserved, flags, first_times, signed, checksums = _merge(
-        node_of_row,
-        sent.reserved_degrees,
-        sent.flags,
-        sent.first_times,
-        sent.signatures,
-        sent.checksums,
-        nodes,
-    ).T.copy()
+    values = sent.reserved_degrees, sent.flags, sent.first_times, sent.signatures, sent.checksums
+    reserved, flags, first_times, signed, checksums = _merge(node_of_row, *values, nodes).T.copy()
     return Merged(
         degrees=degrees,
         imprints=imprints.merge(sent.lowest, entries, len(degrees.relations)),
         reserved_degrees=reserved,
         flags=flags.astype(np.uint8),
         first_times=first_times,
-        signed=Signed(
-            signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES),
-            checksums,
-        ),
+        signed=Signed(signed.astype("<u4").view(np.uint8).reshape(-1, signatures.LANES), checksums),
     )
 
 
