@@ -1,9 +1,7 @@
 """Read the splits that the cache lacks."""
 
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from functools import partial
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
@@ -75,7 +73,7 @@ class Parsed(Outputs):
     stamps: Shuffle[PackedStamps]
 
 
-@step("index", per="split", threaded=True)
+@step("index", per="split")
 def parse(task: Task) -> Parsed:
     """Read one split, send each of its distinct keys to the shard that numbers it, and keep its edges."""
     index, origin = matching(task).new[task.index]
@@ -143,11 +141,7 @@ class _Read(NamedTuple):
 
 
 def _read(task: Task, listed: Split, origin: int) -> _Read:
-    with ThreadPoolExecutor(
-        task.threads
-    ) as pool:  # A usual night has fewer new splits than a fleet has cores.
-        each_of = pool.map if task.threads > 1 else map
-        split = list(each_of(partial(read_excerpt, task.blobs), listed.excerpts))
+    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
     identity = listed.identity
     [tally] = by_table(rows.tally for rows in split)
     types = reconcile(_type_uses(split))
