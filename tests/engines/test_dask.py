@@ -71,6 +71,16 @@ def assert_nothing_is_left(dask):
     assert not list(dask.folder.rglob("graphquilt-*"))
 
 
+def test_a_driver_waits_for_a_scheduler_that_is_down_as_it_starts(cli, dask, gate):
+    dask.close()
+    gate.touch()
+    driver = cli.start_run("a", "--scheduler", dask.address)
+    assert any("the scheduler cannot take part" in line for line in driver.stderr)
+    start(dask)
+    cli.finish(driver)
+    assert cli.status()["digest"] == DIGEST
+
+
 def test_a_run_shows_its_steps_disturbs_nobody_and_leaves_nothing(cli, dask, gate):
     dask.start_worker("someone else's")
     with dask.client() as client:

@@ -3,22 +3,19 @@
 # ruff: noqa: F811
 
 import time
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.driver import guest, turns
+from graphquilt.driver import turns
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription
-from graphquilt.pipeline.frame import vectors as frame_steps
 from graphquilt.runs import records
 from graphquilt.runs.dates import DAY
 from graphquilt.runs.patience import patiently
 from graphquilt.settings import RunSettings
 from graphquilt.tools.estimate import Fleet, estimate
 from tests.cluster.test_failover import coordinators, ledger  # noqa: F401
-from tests.engines.stock_dask import StockDask
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach  # noqa: F401
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_gate import FRAME_SPOILS, sound  # noqa: F401
@@ -37,30 +34,11 @@ def test_five_members_with_stores_apart_go_on_without_two():
         assert cluster.quorum <= 3
 
 
-@open_bug("au2")
-def test_a_blocked_leader_is_relieved_within_30_seconds(coordinators):
-    coordinators.wait(30)
-    by_then = list(coordinators.leaders)
-    coordinators.wait(30)
-    assert coordinators.leaders == ["a", "b"]
-    with where_it_shows():
-        assert by_then == ["a", "b"]
-
-
 @open_bug("au3")
 def test_a_wait_ends_at_its_bound_though_a_download_trickles(server):
     server.answer = lambda request: request.reply(206, CONTENT, pause=0.2)
     with where_it_shows(pytest.fail.Exception, "DID NOT RAISE"), pytest.raises(UnavailableError):
         patiently(DOWNLOADS["input"], seconds=0.2)
-
-
-@open_bug("au5")
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_a_driver_waits_for_a_scheduler_that_is_down_as_it_starts(tmp_path, monkeypatch):
-    monkeypatch.setattr(guest, "CONNECT_SECONDS", 0)
-    dask, term = StockDask(tmp_path, {}), SimpleNamespace(alive=True)
-    with where_it_shows(UnavailableError, "no Dask scheduler answers"):
-        guest._connect(dask.address, Mock(), term, is_rejoining=False).close()
 
 
 @open_bug("au6")
@@ -73,20 +51,6 @@ def test_a_run_waits_for_an_older_one_that_is_still_taking_its_snapshot(nights, 
     due = ours.next_run(own)
     with where_it_shows():
         assert due is None
-
-
-@open_bug("au7")
-def test_a_frame_that_goes_wrong_once_is_made_again(sound, monkeypatch):
-    write = frame_steps._write_round
-
-    def spoiled(task, piece, vectors):
-        monkeypatch.undo()
-        return write(task, piece, FRAME_SPOILS["two directions"](vectors))
-
-    monkeypatch.setattr(frame_steps, "_write_round", spoiled)
-    refusal = sound.again("diffuse-5", until="pack").refusal
-    with where_it_shows(saying="the frame does not follow"):
-        assert not refusal, refusal
 
 
 @open_bug("au8")

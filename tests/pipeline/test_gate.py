@@ -118,6 +118,18 @@ def test_a_fresh_night_is_refused_if_its_frame_is_wrong_at_the_source(sound, spo
     assert "the frame does not follow the landmarks' links" in night.finish().refusal
 
 
+def test_a_frame_that_goes_wrong_once_is_made_again(sound, monkeypatch):
+    write = frame_steps._write_round
+
+    def spoiled(task, piece, vectors):
+        monkeypatch.undo()
+        return write(task, piece, FRAME_SPOILS["two directions"](vectors))
+
+    monkeypatch.setattr(frame_steps, "_write_round", spoiled)
+    assert not sound.again("diffuse-5", until="pack").refusal
+    assert frame_steps._write_round is write
+
+
 @pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize(("nodes", "nodes_per_landmark"), [(12, None), (1000, None), (3000, 1000)])
 def test_the_frame_of_a_graph_of_any_shape_passes(tmp_path, shape, nodes, nodes_per_landmark):

@@ -34,8 +34,8 @@ from graphquilt.storage.catalog import ABSENT, Catalog, polling, value_of
 log = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS: Final = 3.0
-RELIEVE_SECONDS: Final = 45.0
-"""How long a standby waits for a heartbeat. A whole fleet must be able to join a new leader in that time."""
+RELIEVE_SECONDS: Final = 27.0
+"""How long a standby waits for a heartbeat. A new leader needs only to reach one worker in that time."""
 STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for failover sooner. No task is running, so none is lost."""
 CUT_OFF_SECONDS: Final = 10.0

@@ -20,7 +20,7 @@ from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import TaskFailure, read_outcome
 from graphquilt.engines import LEAVING, Call, Engine, Machine, Report
 from graphquilt.engines.task_processes import TaskProcesses
-from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import keepers, retention
@@ -112,7 +112,7 @@ def join(
 ) -> Fleet:
     """Invite the workers. All that is ours leaves them when the `turn` is closed.
 
-    A scheduler that does not answer is an error, unless this process has reached it before.
+    Dask's scheduler is waited for as workers are. Ray's head must answer, unless it has done so before.
     """
     patiently(partial(retention.free_old_directions, ledger, own_blobs, term.fence))
     invitation = patiently(partial(invite, home))
@@ -235,8 +235,5 @@ def _connect(
     from graphquilt.engines.dask import DaskEngine
 
     engine = DaskEngine(scheduler, setup, name=invitation.name, term=term)
-    if not (is_rejoining or engine.has_connected.wait(CONNECT_SECONDS)):
-        problems = "".join(f": {machine.problem}" for machine in engine.machines().values())
-        engine.close()
-        raise UnavailableError(f"no Dask scheduler answers at {scheduler}{problems}")
+    engine.has_connected.wait(0 if is_rejoining else CONNECT_SECONDS)
     return engine

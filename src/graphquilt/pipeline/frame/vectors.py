@@ -117,10 +117,11 @@ def _write_round(task: Task, piece: Piece, vectors: F32) -> Round:
 
 def _diffuse(task: Task, turn: int, piece: Piece, table: I8) -> Round | Refused:
     """The gate judges a partition against the frame, so the frame itself is judged here, as it is written."""
-    written = _write_round(task, piece, diffusion.diffuse(turn, piece.arcs, table))
-    error = diffusion.error_of_round(piece.arcs, table, quantization.decode(written.vectors.read().codes))
-    if error <= USUAL_ALIGNMENT_LIMIT:
-        return written
+    for _ in range(2):  # The fault may pass, and there may be no other machine to ask.
+        written = _write_round(task, piece, diffusion.diffuse(turn, piece.arcs, table))
+        error = diffusion.error_of_round(piece.arcs, table, quantization.decode(written.vectors.read().codes))
+        if error <= USUAL_ALIGNMENT_LIMIT:
+            return written
     reason = (
         f"the frame does not follow the landmarks' links: in round {turn}, the error of piece {task.index} "
         f"was {error:.2f}, and the threshold is {USUAL_ALIGNMENT_LIMIT}"
