@@ -81,11 +81,12 @@ class Night:
             sys.exit(f"{scene}: the night exited {run.returncode}, after {self._struck} of {count} faults")
         local.up(self._home)
         status = json.loads(graphquilt("status", "--home", self._home.path, "--run", self._id, "--json"))
-        starts = sorted(json.loads(line)["time"] for line in self._starts())
+        starts = sorted((each["time"], each["step"]) for each in map(json.loads, self._starts()))
+        gaps = sorted(((then - at, step) for (at, _), (then, step) in pairwise(starts)), reverse=True)
         return {
             "scene": scene,
-            "seconds": round(ended - starts[0], 1),
-            "no task began for": round(max(after - before for before, after in pairwise(starts)), 1),
+            "seconds": round(ended - starts[0][0], 1),
+            "no task began for": ", ".join(f"{gap:.1f} s before {step}" for gap, step in gaps[:3]),
             "attempts": len(starts),
             "digest": status["digest"][:8],
         }

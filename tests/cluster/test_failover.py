@@ -133,8 +133,9 @@ def test_a_leader_stays_while_its_heartbeat_beats_however_slowly_and_goes_once_i
 
 
 def test_a_blocked_leader_is_relieved_within_30_seconds(coordinators):
-    coordinators.wait(30)
-    assert coordinators.leaders == ["a", "b"]
+    for _ in range(2):
+        coordinators.wait(30)
+        assert coordinators.leaders == ["a", "b"]
 
 
 def test_in_an_outage_each_tries_once_and_then_ever_more_rarely_and_the_hour_is_shared(coordinators):

@@ -189,6 +189,8 @@ class Standby:
         failovers = Failovers.read(self._catalog)
         has_tried = self._name in failovers.names
         repeats = len(failovers.names) + 1 - len({*failovers.names, leader.name})
+        if failovers.names and not is_alone_cut_off:  # A second sick leader is less likely than an outage.
+            first_patience *= 1.5
         patience = RELIEVE_AGAIN_SECONDS * 2**repeats if has_tried else first_patience
         is_asked = (beat.error and self._name not in failovers.erred) or (beat.is_stuck and not has_tried)
         if self._seconds < patience and not is_asked:

@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-JOIN_SECONDS: Final = 45.0
+JOIN_SECONDS: Final = 27.0
 """How long a leader may lack most of the workers that are up, if it gains none."""
 LOSS_METRIC: Final = "graphquilt_loss"
 """The name under which a worker's heartbeats carry the share that its `LossMeter` gives."""
