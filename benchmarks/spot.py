@@ -6,18 +6,23 @@
 Each night is `calm`, or a fault with its share of the workers and its step. The workers that are lost or
 drained are replaced. After a power cut they are silent for 10 s, and then start again with their disks.
 An `unprotected` night is calm, and has no checkpoints. A first night, which is not shown, warms up.
+
+With `--continued` each night is the second of a lake, which cannot be `unprotected` or have a `power-cut`.
+The scene `new` then replaces all the workers before the night begins.
 """
 
+import json
 import os
 import random
 import shutil
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
-from benchmarks.common import make_parser, print_table
+from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from benchmarks.referee.reclaim import Fleet, family, graphquilt, kill, night, reclaim
 
 POWER_CUT_SECONDS = 10
@@ -93,21 +98,60 @@ def measure(fleet: Fleet, graph: Path, run_id: str, scene: str, settings: str) -
     }
 
 
+def continue_lake(fleet: Fleet, lake: Path, home: Path, run_id: str, scene: str) -> dict[str, object]:
+    kind, _, where = scene.partition(":")
+    share, _, step = where.partition(":")
+    before = set(fleet.workers)
+    trouble: Iterator[None] = iter(())
+    if kind == "new":
+        fleet.destroy(list(before))
+        fleet.add(len(before))
+    elif kind != "calm":
+        notice = {"lose": 0, "drain": NOTICE_SECONDS}[kind]
+        trouble = reclaim(fleet, run_id, share=float(share), step=step, replace=True, notice=notice)
+    flags = ["--home", home, "--run-id", run_id, "--scheduler", fleet.address, "--no-promote"]
+    began = time.monotonic()
+    with subprocess.Popen([*GRAPHQUILT, "run", lake, *flags], stdout=subprocess.DEVNULL) as run:
+        while run.poll() is None:
+            next(trouble, None)
+            time.sleep(0.02)
+    seconds = time.monotonic() - began
+    if run.returncode or (kind != "calm" and set(fleet.workers) == before):
+        raise SystemExit(f"{scene}: the night failed, or no worker was lost")
+    list(trouble)
+    return {
+        "night": scene,
+        "tasks": len(fleet.attempts(run_id, "task-starts.jsonl")),
+        "seconds": round(seconds, 1),
+        "CPU s": round(sum(each["user"] + each["system"] for each in fleet.attempts(run_id)), 1),
+        "digest": json.loads(graphquilt("status", "--home", home, "--run", run_id, "--json"))["digest"][:8],
+    }
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("nights", nargs="+")
     parser.add_argument("--workers", type=int, default=12)
     parser.add_argument("--edges", type=float, default=3e6)
     parser.add_argument("--partitions", type=int, default=32)
+    parser.add_argument("--continued", action="store_true")
     options = parser.parse_args()
 
     memory = 1.5 * 200 * options.edges / options.partitions / 2**30  # As the referee has it.
     settings = f"[run]\npartitions = {options.partitions}\ntask_memory_gib = {memory}\n"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         graph = Path(folder, "graph")
-        graphquilt("synth", graph, "--edges", options.edges)
+        synth = ["synth", graph, "--edges", options.edges, *["--lake"] * options.continued]
+        graphquilt(*synth)
         with closing(Fleet(Path(folder, "fleet"))) as fleet:
             fleet.add(options.workers)
             scenes = enumerate(["calm", *options.nights])
-            _, *rows = (measure(fleet, graph, f"night{n}", scene, settings) for n, scene in scenes)
+            if options.continued:
+                (home := Path(folder, "home")).mkdir()
+                (home / "graphquilt.toml").write_text(settings)
+                graphquilt("run", graph, "--home", home, "--scheduler", fleet.address)
+                graphquilt(*synth, "--night", 1)
+                _, *rows = (continue_lake(fleet, graph, home, f"night{n}", scene) for n, scene in scenes)
+            else:
+                _, *rows = (measure(fleet, graph, f"night{n}", scene, settings) for n, scene in scenes)
     print_table(rows)

@@ -101,6 +101,7 @@ written, so the older ones describe code that has since changed, in words that h
 |---|---|
 | [A share in one call](a-share-in-one-call.md) | What a driver and Dask spend on 600 workers, and the dry run that measures it |
 | [Slow and unequal machines](slow-and-unequal-machines.md) | Where a task runs, when it is raced, and when a machine is rested for being slow |
+| [A crash costs a second](a-crash-costs-a-second.md) | Pings that tell a stopped machine from a busy one, a takeover that waits for no lease, and workers that stay loaded |
 | [Shares follow speed](shares-follow-speed.md) | How speeds are measured and remembered, which outputs have one copy, and how the kept arcs get their second |
 | [Drains](drains.md) | How a worker that is given notice hands over its scratch |
 | [Checkpoints](checkpoints.md) | Where a night keeps its progress, and the policies that lost |

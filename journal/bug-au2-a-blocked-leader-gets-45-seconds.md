@@ -1,4 +1,4 @@
-# A blocked leader is replaced only after 45 s (au2, open)
+# A blocked leader was replaced only after 45 s (au2)
 
 **Found by** [an outside reading of the promises](settling-the-promises.md): P17, and contradiction 17.
 
@@ -6,6 +6,6 @@
 
 **The cause.** [A whole fleet must be able to join a new leader](relieving-a-leader.md) in `RELIEVE_SECONDS`. That is a choice of a constant, and no proof.
 
-**The fix.** None was tried.
+**The fix.** The wait is 27 s, now that [workers stay loaded](a-crash-costs-a-second.md) and a new leader beats once it has reached one. With that alone, a leader's successor was relieved just as soon, which two tests caught. So it gets half as long again. A standby that has just tried still waits for minutes, since it cannot tell an outage from a sick leader.
 
-**The test** is the expected failure `test_a_blocked_leader_is_relieved_within_30_seconds`.
+**The test** is `test_a_blocked_leader_is_relieved_within_30_seconds`.

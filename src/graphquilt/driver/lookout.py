@@ -4,12 +4,15 @@ The engine needs seconds to be sure, and then their tasks are given up. A machin
 rested, and its tasks are raced. So a false alarm costs a few duplicates, and no work.
 """
 
+import logging
 import random
 import time
 from collections.abc import Mapping
 from typing import Final
 
 from graphquilt.driver.fleet import Fleet
+
+log = logging.getLogger(__name__)
 
 LOOK_SECONDS: Final = 0.15
 PINGED_AT_ONCE: Final = 32
@@ -32,6 +35,10 @@ class Lookout:
         busy = [name for name, calls in dict(self._load).items() if calls]
         pinged = {*random.sample(busy, min(len(busy), PINGED_AT_ONCE)), *self._quiet_until}
         quiet = self._fleet.blobs.quiet(pinged)
+        if len(self._load) > PINGED_AT_ONCE:  # Among so many crowded links, some ping is often lost.
+            quiet = self._fleet.blobs.quiet(quiet)
+        if news := sorted(set(quiet).difference(self._quiet_until, self._unanswered_since)):
+            log.warning("machines are quiet", extra={"machines": news})
         now = time.monotonic()
         for name in pinged:
             if name not in quiet:
