@@ -111,6 +111,8 @@ Two more came from one cause: `follow` told a compaction of the night's files fr
 
 A file is read from the lake, or else from the home's copy or its pinned object. So the snapshot's two lists now stay with the run, and a rollback keeps them.
 Against a whole night, true repeats are far likelier than against a day, so a file must now be nine tenths repeats to count as a copy, and not half.
-What cannot be read again (a deleted object, or over 100 M rows for one late file) makes the late rows among its times wait: a delay until the night, and never a doubled row.
+What cannot be read again (a deleted object, or over 30 M rows for one late file) makes the late rows among its times wait: a delay until the night, and never a doubled row.
+
+On a lake of 5 M rows, two hourly steps read none of the night's files. Ten days were then compacted and sorted by shopper, with the originals left. The step added no row, and took 5.5 CPU s, of which 2.1 went to reading 1.7 M rows of 320 files.
 
 At 15,000 rows a second on a night of 3 M rows, a new shopper was served 9 s after its file came on average, and 20 s at worst, over 40 files on a loaded machine. The follower was killed once.

@@ -22,7 +22,7 @@ from graphquilt.method.recency import UNDATED
 
 _SAMPLED = 16
 _NEARLY_ALL = 0.9
-MOST_COMPARED = 100_000_000
+MOST_COMPARED = 30_000_000
 """So many of the night's rows take about half a minute to read."""
 
 
