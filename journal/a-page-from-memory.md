@@ -3,7 +3,7 @@
 ## The problem
 
 A server with both types preloaded still read three blobs for each request: the source's bucket of the directory, its degrees, and its query. So it hung while a bucket was silent.
-And it could not be told what a shopper had just done, which is worth more than any other change that we tried.
+And it could not be told what a shopper had just done.
 
 ## Lookups
 
@@ -20,7 +20,8 @@ What stands in the way: the first search of each relation reads its cells, and a
 
 ## Context
 
-The query becomes unit(query + unit(the sum of the context's vectors)). With one product that is the rule which a prototype chose. Several together weigh as much as one, so that a long visit does not drown the shopper's past.
+The query becomes unit(query + unit(the sum of the context's vectors)). With one product that is the rule which a prototype chose. Several together weigh as much as one, so that a long visit does not drown the shopper's past. That choice was not measured.
+By `benchmarks logs`, one product gives .175, .308, .174 and .112 on Retail, Office, Beauty and Ta-Feng, against floors of .168, .295, .170 and .104. Co-visitation still wins on Ta-Feng, with .122.
 An unknown shopper gets a list only if the request has a `context`, since clients of earlier versions take empty items as the sign to fall back.
 
 ## Erased nodes

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import httpx
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -154,3 +155,36 @@ def test_a_server_hides_them_from_whatever_it_serves(shop, tmp_path):
             eventually(lambda: json.loads(httpx.get(f"{server.url}/v1/run").text)["run"] == run_id)  # noqa: B023
             assert all(is_hidden(run_id) for _ in range(10))
             assert not shop.degrees().keys() & GONE
+
+
+def test_a_loader_of_changes_stays_right_through_an_erasure_a_night_a_compaction_and_a_pin(shop, tmp_path):
+    loaded, last = {}, None
+
+    def load() -> None:
+        nonlocal last
+        with graphquilt.open(shop.home) as run:
+            run.export(place := tmp_path / f"load-{len(list(tmp_path.glob('load-*')))}", changed_since=last)
+            for row in (row for file in place.glob("*.parquet") for row in pq.read_table(file).to_pylist()):
+                loaded[row["type"], row["id"]] = None if row.get("removed") else row["degree"]
+            assert {node: degree for node, degree in loaded.items() if degree} == shop.degrees()
+            last = run.id
+
+    def without_theirs():
+        rows = pd.concat(each for name, each in shop.files.items() if "compacted" not in name)
+        return shop.degrees_in(rows[~rows.src.isin(SHOPPERS)])
+
+    load()
+    (tmp_path / "ids.txt").write_text("\n".join(SHOPPERS) + "\n")
+    command(shop.home, "erase", "shopper", "--ids", tmp_path / "ids.txt")
+    load()
+    assert not any(loaded["shopper", id] for id in SHOPPERS)
+    shop.night("second")
+    load()
+    with shop.followed():
+        shop.write("date=2027-01-09/compacted", shop.files["date=2027-01-09/a"], shop.files[f"{TODAY}/0"])
+        shop.write(f"{TODAY}/1", hour(1), purchases([1, 9000], 3, 70))
+        shop.wait_for(without_theirs())
+        load()
+        command(shop.home, "pin", "step")
+        load()
+    assert last == "step" and not any(loaded["shopper", id] for id in SHOPPERS)
