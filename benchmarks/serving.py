@@ -13,6 +13,7 @@ With --promote, that held run is promoted in the last one.
 """
 
 import asyncio
+import gc
 import json
 import signal
 import subprocess
@@ -91,6 +92,7 @@ def workers_cpu() -> float:
 def phase(
     home: str, url: str, stock: list[str], questions: Iterator, seconds: float, rate: float | None
 ) -> dict:
+    gc.freeze()  # Our own collections would count as the server's delays.
     cpu = workers_cpu()
     record = asyncio.run(send(url, questions, seconds, rate))
     cpu = workers_cpu() - cpu

@@ -611,16 +611,14 @@ class Run(Analyses):
         nodes, stock = self.kind(search.type).nodes, self._allowed(search.type, only)
 
         def get_cells() -> Cells:
-            cells = self._index(search.type, search.relation).cells(stock)
-            return only.among(cells, self.kind(search.type)) if isinstance(only, Matches) else cells
-
-        if isinstance(only, Matches):
-            search = search._replace(exact=True)
+            return self._index(search.type, search.relation).cells(stock)
 
         cells, search = get_cells(), search._replace(k=min(search.k, nodes))
         if search.type in (hidden := self._hidden).types:
             kind = self.kind(search.type)
             search = search._replace(are_hidden=lambda ids: hidden.among(kind.name, id_array(kind, ids)))
+        if isinstance(only, Matches):
+            return only.best(search, cells, self.kind(search.type), queries, excluded), None
         search.check_cost(min(int(cells.bounds[-1]), nodes))
         found = search.best(cells, queries, excluded)
         is_approximate = search.exact is False and cells.router

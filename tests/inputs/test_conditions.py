@@ -81,6 +81,15 @@ def test_a_row_that_is_left_out_is_not_bad_and_makes_no_ids_strings(tmp_path):
     assert sources(tmp_path, str(file), "kind = 'real'") == [1]
 
 
+def test_the_size_of_a_lake_of_many_files_is_estimated_whatever_their_order(tmp_path):
+    for at in range(480):
+        write(tmp_path / f"lake/day={at // 24:02}/hour={at % 24:02}/a.parquet", pa.table(VISITS))
+    blobs, settings = FolderBlobs(tmp_path / "blobs"), InputSettings(where="hour::int % 2 = 0")
+    assert take_snapshot(str(tmp_path / "lake"), blobs, "run", settings).edge_rows == pytest.approx(
+        1440, 0.25
+    )
+
+
 @pytest.mark.parametrize(
     ("where", "complaint"),
     [

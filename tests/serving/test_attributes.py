@@ -1,6 +1,8 @@
 """A request's `where` gives the exact best among the matches, from whichever run and table are current."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pandas as pd
 import pytest
@@ -109,6 +111,15 @@ def test_it_is_exact_among_a_type_that_has_an_index_and_needs_no_store(tmp_path,
         shutil.rmtree(home / "blobs")
         assert offered(client, {"aisle": "tents"}, ids=[1]) == before
         assert {id % 41 for id in offered(client, {"aisle": "stoves"}, ids=[1])} == {2}
+
+
+def test_requests_that_share_a_call_keep_their_own_conditions(tmp_path):
+    home, file = tmp_path / "home", tmp_path / "catalogue.parquet"
+    publish(home, random_nodes(0, shopper=[1], product=[*range(2000)]))
+    catalogue(2000).to_parquet(file)
+    with serving(home, attributes={"product": file}) as client, ThreadPoolExecutor(24) as pool:
+        ask, conditions = partial(offered, client, ids=[1]), [*CONDITIONS, {}]
+        assert list(pool.map(ask, conditions * 40)) == list(map(ask, conditions)) * 40
 
 
 def test_mistakes_are_named(tmp_path):

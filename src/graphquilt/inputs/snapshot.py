@@ -7,6 +7,7 @@ import gc
 import hashlib
 import json
 import math
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager
@@ -52,6 +53,7 @@ from graphquilt.storage.catalog import Catalog
 
 SAMPLED_SPLITS = 32
 """How many splits are read to learn what share of the rows a window or a condition keeps."""
+SAMPLED_FILES = 64
 _LONGEST_ORIGINS = 1 << 16
 
 
@@ -289,14 +291,18 @@ def _rows_left_out(
         return 0
     sample = windowed[:: math.ceil(len(windowed) / SAMPLED_SPLITS)]
     excerpts = [excerpt_of(rows) for some in sample for rows in some]
+    is_whole, count = len(sample) == len(windowed), len(sample)
+    if len(excerpts) > SAMPLED_FILES and any(each.tested for each in excerpts):  # A condition cuts them all.
+        excerpts.sort(key=lambda each: zlib.crc32(each.file.name.encode()))
+        excerpts, is_whole, count = excerpts[:SAMPLED_FILES], False, SAMPLED_FILES
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
     inside = in_parallel(
         lambda excerpt: read_excerpt(blobs, excerpt, keeps_undated=keeps_undated).tally.rows, excerpts
     )
     outside = sum(int(excerpt.present_rows().sum()) for excerpt in excerpts) - sum(inside)
-    if len(sample) < len(windowed):
+    if not is_whole:
         # Sorted rows may hide a window between two sampled splits, and too few partitions would not fit.
-        outside = max(outside - sampled_rows // len(sample), 0)
+        outside = max(outside - sampled_rows // count, 0)
     return outside * sum(rows.rows for some in windowed for rows in some) // sampled_rows
 
 

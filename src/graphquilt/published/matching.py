@@ -4,8 +4,9 @@ The type's own cells are searched under a mask, so a condition needs no index of
 """
 
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence, Set
 from functools import reduce
+from itertools import cycle
 from typing import NamedTuple, Self, TypeAlias
 from weakref import ref
 
@@ -15,12 +16,15 @@ import pyarrow.compute as pc
 
 from graphquilt.errors import UsageError
 from graphquilt.inputs.schema import shown
-from graphquilt.kernels.columns import I32
+from graphquilt.kernels.columns import F32, I32, Mask
 from graphquilt.published.cell_cache import places_of
 from graphquilt.published.filter_rule import as_ids_of
 from graphquilt.published.format import NodeType
-from graphquilt.published.search import Cells
+from graphquilt.published.ids import Id
+from graphquilt.published.rankings import Neighbour
+from graphquilt.published.search import Cells, Search
 from graphquilt.published.stock import Stock
+from graphquilt.storage.grouping import grouped
 
 Condition: TypeAlias = tuple[tuple[str, tuple[str, ...]], ...]
 """A node must have, in each of these columns, one of its values."""
@@ -108,14 +112,23 @@ class Matches(NamedTuple):
 
     stock: Stock | None
     attributes: Attributes
-    condition: Condition
+    conditions: Sequence[Condition]
+    """One for each query, or one for all."""
 
-    def among(self, cells: Cells, kind: NodeType) -> Cells:
-        def mask_of(nodes: I32) -> np.ndarray:
-            mask = np.zeros(cells.bounds[-1] + 1, np.bool_)
+    def best(
+        self, search: Search, cells: Cells, kind: NodeType, queries: F32, excluded: Sequence[Set[Id]]
+    ) -> list[list[Neighbour]]:
+        def mask_of(nodes: I32) -> Mask:
+            mask = np.zeros(cells.bounds[-1] + 1, np.bool_)  # The last is for the place -1.
             mask[places[nodes]] = True
             return mask[:-1]
 
-        matching = self.attributes.matching(self.condition)
         places = self.attributes.places_among(cells, kind)
-        return cells._replace(allowed=reduce(np.logical_and, map(mask_of, matching)))
+        found: dict[int, list[Neighbour]] = {}
+        for condition, rows in grouped(zip(cycle(self.conditions), range(len(queries)))).items():
+            allowed = reduce(np.logical_and, map(mask_of, self.attributes.matching(condition)))
+            lists = search._replace(exact=True).best(
+                cells._replace(allowed=allowed), queries[rows], [excluded[row] for row in rows]
+            )
+            found.update(zip(rows, lists, strict=True))
+        return [found[row] for row in range(len(queries))]

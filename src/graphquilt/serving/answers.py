@@ -151,7 +151,7 @@ class Answers:
     def warm_for(self, type: str, attributes: Attributes) -> None:
         """Find their nodes in the cells of each kind of search."""
         for searched in [each for each in self.searched.copy() if each.among == type]:
-            nobody = Matches(self._only(*searched), attributes, ((attributes.columns[0], ()),))
+            nobody = Matches(self._only(*searched), attributes, [((attributes.columns[0], ()),)])
             self.run.nearest(np.ones(DIMENSION), type, relation=searched.relation, only=nobody)
 
     def measure(self, probe: Probe) -> None:
@@ -194,30 +194,33 @@ class Answers:
 
     def recommend(
         self,
-        sources: Sequence[tuple[str, Sequence[str] | None, Sequence[str] | None]],
+        sources: Sequence[tuple[str, Sequence[str] | None, Sequence[str] | None, Condition]],
         type: str,
         searched: Searched,
-        condition: Condition,
         k: int,
         approximate: bool,
+        has_conditions: bool,
     ) -> list[api.Ranking]:
-        """Each source is an id, those to exclude for it, and its context if the request has one."""
+        """Each source is an id, those to exclude for it, its context if it has one, and its condition."""
         among, relation, _ = searched
-        targets, only = self.run.kind(among), self._matching(searched, condition)
+        targets, only = (
+            self.run.kind(among),
+            self._matching(searched, *(each for *_, each in sources if has_conditions)),
+        )
         lists = self.run.recommend(
             type,
-            id_array(self.run.kind(type), self._parsed(type, [id for id, _, _ in sources])),
+            id_array(self.run.kind(type), self._parsed(type, [id for id, *_ in sources])),
             among,
             k,
-            exclude=[ids_from_text(targets, ids or ()) for _, ids, _ in sources],
-            context=[ids_from_text(targets, ids or ()) for _, _, ids in sources],
+            exclude=[ids_from_text(targets, ids or ()) for _, ids, _, _ in sources],
+            context=[ids_from_text(targets, ids or ()) for _, _, ids, _ in sources],
             only=only,
             relation=relation,
             approximate=approximate,
         )
         return [
             api.Ranking(id=id, known=known, items=_items(found) if known or context is not None else [])
-            for (id, _, context), known, found in zip(sources, lists.known, lists, strict=True)
+            for (id, _, context, _), known, found in zip(sources, lists.known, lists, strict=True)
         ]
 
     def similar(
@@ -262,15 +265,15 @@ class Answers:
         ends = [(edge.type, id_from_text(self.run.kind(edge.type), edge.id), edge.weight) for edge in edges]
         return list(self.run.fold_in(ends).tolist())
 
-    def _matching(self, searched: Searched, condition: Condition) -> Stock | Matches | None:
+    def _matching(self, searched: Searched, *conditions: Condition) -> Stock | Matches | None:
         only = self._only(*searched)
-        if not condition:
+        if not any(conditions):
             return only
         if self.run.kind(searched.among).name not in self._attributes:
             raise UsageError(f"where: the server was given no --attributes of {searched.among}")
         if (attributes := self._attributes[searched.among]) is None:
             raise UnavailableError("the attributes are not read yet; the server's log says why")
-        return Matches(only, attributes, condition)
+        return Matches(only, attributes, conditions)
 
     def _only(self, among: str, relation: str | None, in_stock: bool) -> Stock | None:
         """The stock list for a search, whose kind is noted so that the next edition is warmed for it."""

@@ -155,10 +155,10 @@ def _add_questions(app: FastAPI, editions: Editions) -> None:
     async def recommend(asked: api.Recommend) -> Response:
         """For each source, the targets that it is most likely to have an edge to next."""
         edition = editions.served()
-        sources = list(zip_longest(asked.ids, asked.exclude, asked.context))
+        sources = [(*each, asked.condition) for each in zip_longest(asked.ids, asked.exclude, asked.context)]
         searched, approximate = Searched(asked.among, asked.relation, asked.in_stock), is_approximate(asked)
         results = await batcher.call(
-            edition.recommend, sources, asked.type, searched, asked.condition, asked.k, approximate
+            edition.recommend, sources, asked.type, searched, asked.k, approximate, bool(asked.where)
         )
         return await answer(edition, results, Probe(asked.type, True, searched) if approximate else None)
 
