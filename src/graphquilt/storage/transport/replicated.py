@@ -196,9 +196,15 @@ class ReplicatedBlobs(Blobs):
         return is_whole and self._keeps_at_hand(ref) and not ref.space.endswith(SPARE)
 
     def _put_if_roomy(self, blob: Sealed) -> None:
+        here = self._here
+        assert here
         with suppress(OSError, UnavailableError):
-            if self._here and shutil.disk_usage(self._here.root).free > _ROOM_TO_STASH * blob.ref.size:
-                _put_directly(self._here, blob, self._catalog_identity())
+            total, _, free = shutil.disk_usage(here.root)
+            needed = _ROOM_TO_STASH * blob.ref.size
+            if not is_scratch(blob.ref.space):  # It will still be there at the night's peak.
+                needed = max(needed, min(4 * needed, total // 3))
+            if free > needed:
+                _put_directly(here, blob, self._catalog_identity())
 
     def _fetch(
         self, reading: Reading, among: Collection[str], on_bad_part: Callable[[tuple[str, BlobRef]], None]
