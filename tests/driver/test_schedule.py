@@ -420,6 +420,17 @@ def test_a_task_goes_to_its_preferred_machine_and_is_moved_only_to_a_worker_with
     assert [bench.latest("work", number).worker for number in (0, 4)] == ["b", "a"]
 
 
+def test_a_queued_task_stays_at_home_until_it_has_waited_as_long_as_its_data_would_travel():
+    bench = Bench(step("work", 6), roster=("b", "a"))
+    for number in (1, 3, 5):
+        large = ref("work", number)._replace(space="run-0-work.scratch", size=1 << 20)
+        bench.finish(bench.latest("work", number), blob=large, storage_seconds=10)
+    bench.wait(9)
+    assert not any(start.request.task.number == 4 for start in bench.starts)
+    bench.wait(2)
+    assert bench.latest("work", 4).worker == "a"
+
+
 def test_only_steps_that_keep_nothing_and_train_no_partition_write_scratch():
     plan = step("passing", 1), step("keeping", 1, keeps=("out",)), step("train", 1)
     bench = Bench(*plan, workers=[("a", 3)])

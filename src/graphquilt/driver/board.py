@@ -25,6 +25,7 @@ from graphquilt.driver.machines import Machines
 from graphquilt.driver.requests import Request
 from graphquilt.engines import Call
 from graphquilt.runs.records import TaskId
+from graphquilt.storage.blobs import BlobRef
 
 AssignmentState: TypeAlias = Literal["new", "unplaced", "under way", "waiting", "done", "withdrawn"]
 
@@ -45,6 +46,8 @@ class Assignment:
     home: str = ""
     hosts: Sequence[str] = ()
     """The machines that have its own inputs, and so are the best to stand in for its home."""
+    inputs: Sequence[BlobRef] = ()
+    """Its own inputs. Only its home has the stashed ones."""
     is_urgent: bool = False
     longest_seconds: float = math.inf
     """The most that it could need, as far as can be told before the tasks of its step have finished."""

@@ -136,6 +136,7 @@ class Dealer:
                 request,
                 particulars={"task": task, "own": own},
                 step_size=step.tasks,
+                inputs=[ref for each in own.values() for ref in each["blobs"].values()],
                 is_urgent=step.tasks == 1 or follows_on,
                 longest_seconds=longest_seconds,
                 is_final=step.saved,

@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from typing import Final
 
@@ -15,6 +15,7 @@ from graphquilt.driver.requests import TaskSuccess
 from graphquilt.driver.speeds import Timing
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry
+from graphquilt.storage.formats import STASHED, copies_wanted
 
 RACE_RATIO: Final = 2.0
 RACE_QUANTILE: Final = 0.9
@@ -37,6 +38,8 @@ ENDLESS_RATIO: Final = 50
 """A task is taken to loop once it has run for this many times the longest that its step has finished."""
 ENDLESS_SECONDS: Final = 24 * 3600.0
 """No task is thought to need longer than this."""
+_PACES_KEPT: Final = 256
+_MUCH_BYTES: Final = 512 << 10
 _CANDIDATES: Final = 16
 """A duplicate goes to the best of so many idle machines."""
 
@@ -53,6 +56,10 @@ class Racer:
         self._slot_seconds: defaultdict[str, list[float]] = defaultdict(list)
         """Likewise, for how long they had a slot and did not wait for storage."""
         self._idle_since = math.inf
+        self._written: dict[str, int] = {}
+        """The size of the latest result of each step."""
+        self._paces: deque[float] = deque(maxlen=_PACES_KEPT)
+        """For how long the latest tasks that sent much waited for storage, for each byte."""
 
     def note_pace(self, attempt: Attempt, success: TaskSuccess, now: float) -> None:
         """At first waits for storage do not count, since one slow machine's store delays the tasks of all."""
@@ -61,6 +68,10 @@ class Racer:
         held = max(now - attempt.slot_since, seconds) - min(success.storage_seconds, seconds)
         bisect.insort(self._seconds[task.step], seconds)
         bisect.insort(self._slot_seconds[task.step], held)
+        refs = success.result.blobs.values()
+        self._written[task.step] = sum(ref.size for ref in refs)
+        if (sent := sum(ref.size * (copies_wanted(ref.space, 3) - 1) for ref in refs)) > _MUCH_BYTES:
+            self._paces.append(success.storage_seconds / sent)
         # If a duplicate has beaten it, or it is known to be slow, the size of its partition is no excuse.
         is_beaten = attempt.is_loser and attempt.since < attempt.assignment.winner_began
         part = task if is_beaten or speeds.of(machine) < 1 else task.number
@@ -91,7 +102,8 @@ class Racer:
     def use_idle_machines(self, now: float) -> None:
         """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers.
 
-        A machine that holds a call's inputs takes it at once.
+        A machine that holds a call's inputs takes it at once. But a call stays while it would take longer
+        to move its data than it is likely to wait, or has waited.
         """
         queued = [a for a in reversed(self._board.attempts.values()) if not (a.has_started or a.is_loser)]
         # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
@@ -104,9 +116,10 @@ class Racer:
         if not idle:
             return
         has_surplus = False
+        pace = _quantile(sorted(self._paces), 0.5)
         for attempt in queued:
             assignment = attempt.assignment
-            move_at = max(attempt.since, self._idle_since)
+            move_at = awaited_since = max(attempt.since, self._idle_since)
             busyness = self._machines.busyness(attempt.machine)
             ends = busyness / self._machines.speed(attempt.machine)
             if busyness <= 1:  # It is behind someone else's work.
@@ -116,7 +129,12 @@ class Racer:
                 has_surplus |= assignment.task not in self._board.troubles
                 if ends <= CALLS_PER_SLOT:  # It is next in line, and is better off with its inputs.
                     move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
-            hosts = [name for name in assignment.hosts if busyness > 1 and name in idle]
+            ahead = ends - 1 if busyness > 1 else 0
+            wait = max(ahead * _quantile(self._seconds[assignment.task.step], 0.5), now - awaited_since)
+            to_a_host, to_another = (pace * size for size in self._bytes_to_move(assignment))
+            if busyness > 1 and to_another > wait:
+                move_at = math.inf
+            hosts = [name for name in assignment.hosts if busyness > 1 and name in idle and to_a_host <= wait]
             machine = self._place_duplicate(attempt, idle, hosts, ends) if hosts else ""
             if machine or (now > move_at and (machine := self._place_duplicate(attempt, idle, idle, ends))):
                 assignment.moves += 1
@@ -129,6 +147,12 @@ class Racer:
                 self._board.send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
             self._race_stragglers(idle, now)
+
+    def _bytes_to_move(self, assignment: Assignment) -> tuple[int, int]:
+        """How many more it would fetch and send on its second holder than at home, and on any other."""
+        written = self._written.get(assignment.task.step, 0)
+        stashed = sum(ref.size for ref in assignment.inputs if ref.space.endswith(STASHED))
+        return written + stashed, written + sum(ref.size for ref in assignment.inputs)
 
     def _race_stragglers(self, idle: dict[str, None], now: float) -> None:
         races = Counter(task.step for task, each in self._board.assignments.items() if len(each.attempts) > 1)

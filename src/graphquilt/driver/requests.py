@@ -149,7 +149,7 @@ def read_outcome(report: Report) -> Outcome:
         return TaskFailure(kind="crash", message=f"its answer cannot be read: {describe(error)}")
 
 
-def excerpt(result: Result, outputs: Collection[str | None]) -> dict[str, object]:
+def excerpt(result: Result, outputs: Collection[str | None]) -> dict[str, dict[str, Any]]:
     """A result with nothing in it but these outputs, ready to become JSON."""
     blobs = {name: ref for name, ref in result.blobs.items() if name in outputs}
     return {"blobs": blobs, "facts": result.facts} if None in outputs else {"blobs": blobs}
