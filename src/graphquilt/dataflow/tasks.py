@@ -40,7 +40,9 @@ class CacheUse(Frozen):
     by_partition: bool = False
     """Whether those were a run's partitions, and not its shards."""
     on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
-    """Whether the workers are the stores, so that both copies of a part lie where a task can run."""
+    """Whether each part has a worker of its own from night to night, as on a cluster of ours."""
+    stores_apart: bool = Field(default=False, exclude_if=lambda is_apart: not is_apart)
+    """Whether those are not the stores, so that no task can run where a part's second copy lies."""
 
 
 class RunSpec(Frozen):

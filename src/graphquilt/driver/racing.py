@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Final
 
 from graphquilt.driver.board import Assignment, Attempt, Board
@@ -117,6 +117,7 @@ class Racer:
             return
         has_surplus = False
         pace = _quantile(sorted(self._paces), 0.5)
+        travelling = self._travelling(pace)
         for attempt in queued:
             assignment = attempt.assignment
             move_at = awaited_since = max(attempt.since, self._idle_since)
@@ -131,12 +132,15 @@ class Racer:
                     move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
             ahead = ends - 1 if busyness > 1 else 0
             wait = max(ahead * _quantile(self._seconds[assignment.task.step], 0.5), now - awaited_since)
-            to_a_host, to_another = (pace * size for size in self._bytes_to_move(assignment))
+            to_a_host, to_another = (
+                pace * size + travelling[assignment.home] for size in self._bytes_to_move(assignment)
+            )
             if busyness > 1 and to_another > wait:
                 move_at = math.inf
             hosts = [name for name in assignment.hosts if busyness > 1 and name in idle and to_a_host <= wait]
             machine = self._place_duplicate(attempt, idle, hosts, ends) if hosts else ""
             if machine or (now > move_at and (machine := self._place_duplicate(attempt, idle, idle, ends))):
+                travelling[assignment.home] = to_another
                 assignment.moves += 1
                 assignment.moved_from[attempt.machine] = now
                 if attempt.slot_since < now:
@@ -146,7 +150,15 @@ class Racer:
                 self._board.cancel(attempt)
                 self._board.send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
-            self._race_stragglers(idle, now)
+            self._race_stragglers(idle, now, travelling)
+
+    def _travelling(self, pace: float) -> defaultdict[str, float]:
+        """For how long each machine's link is taken by those of its tasks that run elsewhere."""
+        seconds = defaultdict[str, float](float)
+        for attempt in self._board.attempts.values():
+            if (home := attempt.assignment.home) != attempt.machine and home in self._machines.usable:
+                seconds[home] += pace * self._bytes_to_move(attempt.assignment)[0]
+        return seconds
 
     def _bytes_to_move(self, assignment: Assignment) -> tuple[int, int]:
         """How many more it would fetch and send on its second holder than at home, and on any other."""
@@ -154,7 +166,7 @@ class Racer:
         stashed = sum(ref.size for ref in assignment.inputs if ref.space.endswith(STASHED))
         return written + stashed, written + sum(ref.size for ref in assignment.inputs)
 
-    def _race_stragglers(self, idle: dict[str, None], now: float) -> None:
+    def _race_stragglers(self, idle: dict[str, None], now: float, travelling: Mapping[str, float]) -> None:
         races = Counter(task.step for task, each in self._board.assignments.items() if len(each.attempts) > 1)
         for task, assignment in self._board.assignments.items():
             if not (idle and 1 <= len(assignment.attempts) <= 2):
@@ -163,6 +175,8 @@ class Racer:
             if latest.is_loser:
                 continue
             limit = self._race_after(assignment, races[task.step], len(idle))
+            if latest.machine != assignment.home:  # A duplicate would wait for the same link.
+                limit += travelling.get(assignment.home, 0)
             if self._board.seconds_running(latest) > limit and (
                 machine := self._place_duplicate(latest, idle, idle)
             ):

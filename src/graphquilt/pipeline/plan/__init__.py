@@ -31,5 +31,7 @@ def plan(spec: RunSpec) -> list[Step]:
     manifest = conclude(spec, graph, embedded, examined)  # Write the vectors, judge them, and name it all.
 
     splits, parts = (spec.cache.new_splits, spec.cache.parts) if spec.cache else (spec.snapshot.splits, 0)
-    has_twins = keeps_holders(spec) and spec.cache is not None and spec.cache.on_workers
+    has_twins = bool(
+        keeps_holders(spec) and spec.cache and spec.cache.on_workers and not spec.cache.stores_apart
+    )
     return build(manifest, layout(spec).tasks | {"split": splits, "kept": parts}, has_twins=has_twins)

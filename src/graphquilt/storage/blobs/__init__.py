@@ -286,6 +286,11 @@ class Blobs(Protocol):
         return ()
 
     @property
+    def are_stores_apart(self) -> bool:
+        """Whether those are not just the workers."""
+        return bool(self.nodes) and self.nodes != self.roster_of("")
+
+    @property
     def copies(self) -> int:
         """How many copies a blob should have."""
         return 1

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef, is_scratch, step_space
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, BlobRef, is_scratch, step_space
 from graphquilt.storage.shares import Shares
 
 Roster: TypeAlias = tuple[str, ...]
@@ -145,7 +145,7 @@ class Ring:
             if (worker := self.workers[turn]) in self._numbers:
                 lap = worker_lap
                 first = store = worker
-            elif is_scratch(ref.space):
+            elif ref.space.endswith((SCRATCH, SPARE)):
                 first = worker
         if self.zone_of(first) != self.zone_of(store):
             return [first, store]

@@ -186,14 +186,14 @@ class ReplicatedBlobs(Blobs):
 
     def _keeps_at_hand(self, ref: BlobRef) -> bool:
         """A worker that is no store keeps a copy of its tasks' cache. It counts for nothing."""
-        if not (self._here and ref.space.endswith(FOR_NEXT_RUN)):
+        if not (self._here and ref.space.endswith(FOR_NEXT_RUN)) or ref.space.endswith(SPARE):
             return False
         return self._ring.worker_apart(ref) == self._here.name
 
     def _is_worth_keeping(self, reading: Reading) -> bool:
         ref, *others = reading.refs[:2]
         is_whole = isinstance(reading, Sections) and ref.count == 1 and not others
-        return is_whole and self._keeps_at_hand(ref) and not ref.space.endswith(SPARE)
+        return is_whole and self._keeps_at_hand(ref)
 
     def _put_if_roomy(self, blob: Sealed) -> None:
         here = self._here
