@@ -403,8 +403,8 @@ def test_a_cluster_repairs_its_cache_and_does_not_wait_for_a_lost_one(lake, tmp_
         eventually(lambda: min(blobs.audit(refs, deep=False)) >= 2)
     second = next_night()
     assert second.spec.cache.new_splits == 1
-    for store in cluster.names("store"):
-        cluster.corrupt(store, cached(home, second, "collect.arcs")[0].digest)
+    for node in cluster.names("store") + cluster.names("worker"):
+        cluster.corrupt(node, cached(home, second, "collect.arcs")[0].digest)
     assert next_night().spec.cache is None
 
 

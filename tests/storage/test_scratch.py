@@ -4,6 +4,7 @@ import os
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -213,6 +214,7 @@ def test_a_store_syncs_a_checkpoint(tmp_path, monkeypatch):
 def test_a_worker_that_is_no_store_reads_its_cache_over_the_network_at_most_once(fleet: Stores) -> None:
     worker, stranger = fleet.nodes[3], fleet.client()
     home = fleet.client(here=worker)
+    home._here._volume = Mock(disk=str)  # The catalog lists no worker's disk.
     written, read = (
         each.put_sections("run.cache", [b"arcs" * n], 1) for n, each in enumerate([home, stranger], 1)
     )

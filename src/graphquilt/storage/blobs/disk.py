@@ -146,17 +146,18 @@ class Disk:
         self._failed = FailedCopies()
         self._cache_tables = cache_tables
 
-    def put(self, blob: Sealed, catalog: str) -> None:
+    def put(self, blob: Sealed, catalog: str, *, counts: bool = True) -> None:
         self.stamp.claim(catalog)
-        self.write(blob.ref.space, blob.ref.digest, [blob.data])
+        self.write(blob.ref.space, blob.ref.digest, [blob.data], counts=counts)
 
-    def write(self, space: str, digest: str, chunks: Iterable[memoryview]) -> None:
+    def write(self, space: str, digest: str, chunks: Iterable[memoryview], *, counts: bool = True) -> None:
         """Store a blob over any copy that is there. If `chunks` raises, nothing is stored.
 
         Scratch is not synced. Much of it is deleted before the kernel has written it out, and a file that a
         power cut has torn fails its checksums, as a corrupt one does. But a store syncs a checkpoint.
+        A copy that never `counts` is written like scratch.
         """
-        durable = not is_scratch(space)
+        durable = counts and not is_scratch(space)
         is_synced = durable or (space.endswith(CHECKPOINT) and self.name != OF_A_HOME)
         if not durable and self.notice.is_given():
             raise OSError(errno.ESHUTDOWN, "this worker is leaving")

@@ -204,7 +204,7 @@ class ReplicatedBlobs(Blobs):
             if not is_scratch(blob.ref.space):  # It will still be there at the night's peak.
                 needed = max(needed, min(4 * needed, total // 3))
             if free > needed:
-                _put_directly(here, blob, self._catalog_identity())
+                _put_directly(here, blob, self._catalog_identity(), counts=here.name in self.nodes)
 
     def _fetch(
         self, reading: Reading, among: Collection[str], on_bad_part: Callable[[tuple[str, BlobRef]], None]
@@ -639,10 +639,10 @@ def _unanswered(requests: Iterable[tuple[str, HttpRequest]], group: Calls) -> se
     return {call.node for call in calls if not call.succeeded}
 
 
-def _put_directly(disk: Disk, blob: Sealed, catalog: str) -> bool:
+def _put_directly(disk: Disk, blob: Sealed, catalog: str, *, counts: bool = True) -> bool:
     """Write our own copy with no TLS or second hash. False if the disk is full, broken or another's."""
     try:
-        disk.put(blob, catalog)
+        disk.put(blob, catalog, counts=counts)
     except (OSError, WrongOwnerError) as error:
         log.warning("cannot store %s/%s: %s", blob.ref.space, blob.ref.digest, error)
         return False
