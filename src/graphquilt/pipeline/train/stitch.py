@@ -28,6 +28,7 @@ from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
 from graphquilt.storage.blobs import BlobRef
+from graphquilt.storage.formats import CHECKPOINT
 
 
 class Attempt(NamedTuple):
@@ -175,7 +176,7 @@ def last_round(
     codes = _train_until_passed(task, turn, graph, model, train, finish, judged=own, is_last=True)
     if isinstance(codes, Refused):
         return codes
-    return Lookup.write(task, Embedding.sealed(codes, base_bias(model.log_z)))
+    return Lookup.write(task.writing(CHECKPOINT), Embedding.sealed(codes, base_bias(model.log_z)))
 
 
 def _train_until_passed(
