@@ -83,11 +83,14 @@ class Night:
         status = json.loads(graphquilt("status", "--home", self._home.path, "--run", self._id, "--json"))
         starts = sorted((each["time"], each["step"]) for each in map(json.loads, self._starts()))
         gaps = sorted(((then - at, step) for (at, _), (then, step) in pairwise(starts)), reverse=True)
+        said = (line for log in self._home.path.glob("logs/c*.log") for line in log.read_text().splitlines())
         return {
             "scene": scene,
             "seconds": round(ended - starts[0][0], 1),
             "no task began for": ", ".join(f"{gap:.1f} s before {step}" for gap, step in gaps[:3]),
             "attempts": len(starts),
+            "CPU s": round(sum(step["cpu_seconds"] for step in status["steps"])),
+            "alarms": sum(self._id in line and "machines are quiet" in line for line in said),
             "digest": status["digest"][:8],
         }
 

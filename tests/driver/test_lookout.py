@@ -66,3 +66,10 @@ def test_a_machine_rests_until_it_answers_steadily(monkeypatch, answers, rests_a
         if fleet.health.resting(second) == ["a"]:
             rested.add(second)
     assert rested == rests_at
+
+
+def test_a_large_fleet_rests_only_a_machine_that_misses_a_second_ping():
+    fleet = Mock(health=Health(100))
+    fleet.blobs.quiet.side_effect = lambda names: set(names) & ({"1"} if len(names) == 2 else {"1", "2"})
+    lookout.Lookout(fleet, {str(number): int(number < 10) for number in range(100)}).look()
+    assert fleet.health.resting(0) == ["1"]

@@ -34,11 +34,12 @@ class Lookout:
     def look(self) -> None:
         busy = [name for name, calls in dict(self._load).items() if calls]
         pinged = {*random.sample(busy, min(len(busy), PINGED_AT_ONCE)), *self._quiet_until}
-        quiet = self._fleet.blobs.quiet(pinged)
+        quiet = set(self._fleet.blobs.quiet(pinged))
+        news = quiet.difference(self._quiet_until, self._unanswered_since)
         if len(self._load) > PINGED_AT_ONCE:  # Among so many crowded links, some ping is often lost.
-            quiet = self._fleet.blobs.quiet(quiet)
-        if news := sorted(set(quiet).difference(self._quiet_until, self._unanswered_since)):
-            log.warning("machines are quiet", extra={"machines": news})
+            quiet -= news.difference(self._fleet.blobs.quiet(news))
+        if news & quiet:
+            log.warning("machines are quiet", extra={"machines": sorted(news & quiet)})
         now = time.monotonic()
         for name in pinged:
             if name not in quiet:

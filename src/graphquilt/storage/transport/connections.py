@@ -52,6 +52,7 @@ _DNS_PATIENCE_SECONDS = 60.0
 _RELAYS_TRIED = 2
 _MOST_QUESTIONED = 4
 """If more nodes than this hold a request up, the cause is probably no crash."""
+_MOST_CONTROLS = 16
 _QUIET_RATIO = 4
 _PING = HttpRequest("POST", "/audit", wire.request_body([]))
 _FULL_PING = _PING._replace(body=wire.request_body([], tail=bytes(2000)))
@@ -200,7 +201,7 @@ class StoreConnections:
         """
         nodes = self.urls.keys() & nodes
         others = list(self.urls.keys() - nodes - self.suspects())
-        controls = random.sample(others, min(len(others), len(nodes), _MOST_QUESTIONED))
+        controls = random.sample(others, min(len(others), len(nodes), _MOST_CONTROLS))
         began = now = time.monotonic()
         limit = self.timing.late / 2
         with RequestGroup(self, self.timing.patience, links=links) as group:
