@@ -5,7 +5,7 @@
 It moves `synth --lake` on, and runs each night's steps with no engine and no network. The bytes are those
 that a large fleet would send: the blobs' second copies, and every read of a blob that a task with another
 number wrote. The input does not count. `traffic` checks such figures on a real cluster.
-With `--on-workers` it counts the twins' time in place of the arcs' second copy, and keeps the halo.
+With `--on-workers` it stashes what a cluster of ours would, and keeps the halo.
 
 A *barrier* is a wait for every task of a step. Steps that run side by side share theirs, so this counts them
 along the longest path through the plan. `halo` is how many outside neighbours are gathered for each node.
@@ -43,12 +43,6 @@ class CountedBlobs(FolderBlobs):
 
     def stash(self, blob: Sealed) -> None:
         super().put(blob)
-
-    def put_here(self, blob: Sealed) -> BlobRef:
-        return super().put(blob)
-
-    def is_holder(self, ref: BlobRef) -> bool:
-        return True
 
     def read(self, reading: Reading) -> None:
         super().read(reading)
@@ -113,7 +107,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--steps", action="store_true", help="list the steps of the first and last nights")
     parser.add_argument("--reread", action="store_true", help="use no cache")
-    parser.add_argument("--on-workers", action="store_true", help="as if the workers were the stores")
+    parser.add_argument("--on-workers", action="store_true", help="as on a cluster of ours")
     parser.add_argument("--versus-fresh", action="store_true", help="run the last night from nothing too")
     options = parser.parse_args()
 

@@ -85,9 +85,7 @@ class Run:
         return {step.name: step for step in plan(self.spec)}
 
     def call(self, step: str) -> StepCall:
-        """A step that is done twice wraps the step that it was."""
-        work = self.steps[step].work
-        return cast(StepCall, work.args[0].work if isinstance(work, partial) else work)
+        return cast(StepCall, self.steps[step].work)
 
     def perform(self, step: str, index: int, work: Work | None = None) -> Result:
         """Run one task, without recording its result."""

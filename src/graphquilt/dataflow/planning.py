@@ -29,7 +29,7 @@ from typing import (
     get_type_hints,
 )
 
-from graphquilt.dataflow import outputs, transport, twins
+from graphquilt.dataflow import outputs, transport
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Runs, Shuffle
@@ -147,7 +147,6 @@ class StepFunction(Generic[P, R]):
         threaded: bool,
         saved: bool,
         stashed: bool,
-        twice: bool,
         checkpoint: bool,
     ) -> None:
         self.function = function
@@ -156,7 +155,6 @@ class StepFunction(Generic[P, R]):
         self.threaded = threaded
         self.saved = saved
         self.stashed = stashed
-        self.twice = twice
         self.checkpoint = checkpoint
         self.__doc__ = function.__doc__
         self._signature = inspect.signature(partial(function, None))  # The task is not the plan's to pass.
@@ -199,7 +197,6 @@ def step(
     threaded: bool = False,
     saved: bool = False,
     stashed: bool = False,
-    twice: bool = False,
     checkpoint: bool = False,
 ) -> Callable[[Callable[Concatenate[Task, P], R | Refused | Replan]], StepFunction[P, R]]:
     """Declare a step, which is named after its function. `threaded` says that it can use several cores.
@@ -208,7 +205,6 @@ def step(
     Of a `stashed` step, the columns that only tasks with the same index read have one copy, on their home,
     and only if that has room. A reader that does not get them at once calls the function again. So the
     step's inputs are kept for as long as those have readers, and should be small or be kept anyway.
-    A step that is done `twice` has cached outputs that are far larger than what it fetches: see `twins`.
     Once a `checkpoint` and the steps before it have ended, no loss of workers makes any of them run again.
     The function must be pure: the same inputs must give the same bytes, whatever `task.threads` is.
     """
@@ -219,7 +215,6 @@ def step(
         threaded=threaded,
         saved=saved,
         stashed=stashed,
-        twice=twice,
         checkpoint=checkpoint,
     )
 
@@ -253,11 +248,11 @@ def in_runs(output: AnyColumns) -> Runs[AnyColumns]:
     )
 
 
-def build(last: object, tasks: Mapping[Per, int], *, has_twins: bool = False) -> list[Step]:
+def build(last: object, tasks: Mapping[Per, int]) -> list[Step]:
     """The steps that `last` depends on, in the order in which the plan called them.
 
     `tasks` says how many tasks there are of each kind, such as shards. A step that is used more than
-    once is numbered, as in "stitch-1" and "stitch-2". No step is done twice unless the plan `has_twins`.
+    once is numbered, as in "stitch-1" and "stitch-2".
     """
     if isinstance(last, Outputs):
         last = next(iter(vars(last).values()))  # All of its fields come from one call.
@@ -279,8 +274,7 @@ def build(last: object, tasks: Mapping[Per, int], *, has_twins: bool = False) ->
     for position, call in enumerate(calls):
         if call.step.may_replan:
             steps[position + 1 :] = _waiting_for(call.name, steps[position + 1 :])
-    twice = {call.name for call in calls if call.step.twice and has_twins}
-    return [each for step in steps for each in (twins.of(step) if step.name in twice else [step])]
+    return steps
 
 
 def _mark_stashed(calls: Sequence[StepCall]) -> None:

@@ -41,8 +41,6 @@ class CacheUse(Frozen):
     """Whether those were a run's partitions, and not its shards."""
     on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
     """Whether each part has a worker of its own from night to night, as on a cluster of ours."""
-    stores_apart: bool = Field(default=False, exclude_if=lambda is_apart: not is_apart)
-    """Whether those are not the stores, so that no task can run where a part's second copy lies."""
 
 
 class RunSpec(Frozen):
@@ -207,8 +205,6 @@ class Step:
     """Blobs that stay for as long as the run does. The rest are scratch, freed once nothing needs them."""
     caches: tuple[str, ...] = ()
     """Blobs that are left for the next run: see `dataflow.cache`."""
-    twin_of: str = ""
-    """The step whose cached blobs have one copy until this one has made the second: see `twins`."""
     threaded: bool = False
     """Whether a task gains from more than one core."""
     saved: bool = False

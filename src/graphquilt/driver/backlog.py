@@ -168,17 +168,6 @@ class Backlog:
             if not ref.space.endswith((STASHED, SPARE))
         ]
 
-    def awaiting_twins(self) -> set[BlobRef]:
-        """The cached blobs whose second copies a task is yet to make. This may be called from any thread."""
-        twins = (state for state in self.steps.values() if state.step.twin_of)
-        return {
-            result.blobs[output]
-            for twin in twins
-            for number in twin.due.copy()
-            if (result := self.steps[twin.step.twin_of].results.get(number))
-            for output in self.steps[twin.step.twin_of].step.caches
-        }
-
     def stored_with(self, digest: str) -> Sequence[BlobRef]:
         return self._claims.get(digest, ())
 

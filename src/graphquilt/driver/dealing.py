@@ -123,7 +123,7 @@ class Dealer:
         )
         # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
         # of one step and then all of the next, and so use first only its network and then only its cores.
-        follows_on = not step.twin_of and any(source.due for source in state.reads_own.values())
+        follows_on = any(source.due for source in state.reads_own.values())
         longest_seconds = self._longest_seconds(step)
         own_outputs = grouped(step.reads_own).items()
         for count, number in enumerate(state.candidates_by_home(len(roster)), 1):
@@ -141,10 +141,7 @@ class Dealer:
                 longest_seconds=longest_seconds,
                 is_final=step.saved,
             )
-            if roster and step.twin_of:
-                first = state.reads_own[step.twin_of].receipts[number].worker
-                assignment.home = next((name for name in shares.hosts(number) if name != first), "")
-            elif roster:
+            if roster:
                 assignment.hosts = shares.hosts(number)
                 if machines.has_slots_for(home := shares.home(number), number // len(roster), step.tasks):
                     assignment.home = home

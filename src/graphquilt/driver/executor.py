@@ -45,9 +45,7 @@ LONGEST_OUTCOME_BYTES: Final = 1 << 20
 _STEP_INDEXES_CACHED: Final = 16
 _MOST_WAITS: Final = 4
 _FILE_BYTES: Final = 64 << 20
-_PUTS: Final = {
-    each.__name__ for each in (Blobs.put, Blobs.put_sections, Blobs.put_table, Blobs.put_here, Blobs.stash)
-}
+_PUTS: Final = {each.__name__ for each in (Blobs.put, Blobs.put_sections, Blobs.put_table, Blobs.stash)}
 
 
 class AttemptLog:

@@ -79,8 +79,7 @@ class Recovery:
     def at_risk(self) -> list[BlobRef]:
         """The blobs that the run needs, and that only our machines' disks have. Any thread may ask."""
         refs = self._backlog.stored() + self._dealer.index_pages()
-        single = self._backlog.awaiting_twins()
-        return [ref for ref in refs if not (self._fleet.blobs.is_in_home(ref.space) or ref in single)]
+        return [ref for ref in refs if not self._fleet.blobs.is_in_home(ref.space)]
 
     @property
     def advice(self) -> str:

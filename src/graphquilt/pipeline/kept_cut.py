@@ -32,7 +32,7 @@ class Revised(patching.Collected, FinalBids):
     pass
 
 
-@step("index", per="partition", twice=True, checkpoint=True)
+@step("index", per="partition", checkpoint=True)
 def collect(
     task: Task,
     announced: Shuffle[Announced],

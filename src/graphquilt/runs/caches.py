@@ -31,7 +31,7 @@ def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
             if sharing.still_there(blobs, refs) == refs and all(blobs.audit(refs, deep=False)):
                 use = cache_use(run.spec, blobs, index)
     if use and not run.spec.settings.low_disk and blobs.nodes:
-        use = use.model_copy(update={"on_workers": True, "stores_apart": blobs.are_stores_apart})
+        use = use.model_copy(update={"on_workers": True})
     return run.spec.model_copy(update={"cache": use})
 
 

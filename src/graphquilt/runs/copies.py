@@ -388,7 +388,8 @@ class Inventory:
                 for end in self._ledger.line(run)[0].ends:  # Like a cache, steps can be made again.
                     cached += steps.blobs_up_to(self._blobs, end)
         self._lists = lists
-        if self._blobs.are_stores_apart:  # What lies only on a worker is no more vouched for than scratch.
+        if self._blobs.nodes and self._blobs.nodes != self._blobs.roster_of(""):
+            # What lies only on a worker is no more vouched for than scratch.
             cached = [ref for ref in cached if not ref.space.endswith(SPARE)]
         self._only_cached = {ref for ref in cached if ref.space.startswith(SPACE_PREFIX)}.difference(refs)
         # A part of a cache that has no copy left is no loss, and must raise no alarm.

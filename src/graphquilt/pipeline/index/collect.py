@@ -81,8 +81,7 @@ def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels) -> Shuffle[
 
 
 class Collected(Outputs):
-    nodes: Cached[HeldNodes]
-    """No later night reads them, but so a twin makes their second copy too."""
+    nodes: HeldNodes
     whereabouts: Whereabouts
     """Of its own rows."""
     arcs: Cached[RawArcs]
@@ -136,7 +135,7 @@ def collect(
     return Collected(nodes, whereabouts, arcs, *call_roll(task, nodes))
 
 
-collect_by_shard = step("index", per="shard", twice=True, checkpoint=True)(collect)
+collect_by_shard = step("index", per="shard", checkpoint=True)(collect)
 
 
 def _merged(kept: RawArcs, stays: Mask, new_rows: I32, added: RawArcs) -> RawArcs:

@@ -5,7 +5,6 @@ The plan depends on the `RunSpec` alone, so resuming a run is just running it ag
 
 from graphquilt.dataflow import build
 from graphquilt.dataflow.tasks import RunSpec, Step
-from graphquilt.pipeline.held import keeps_holders
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.plan.graph import partition
 from graphquilt.pipeline.plan.publishing import conclude, examine, prepare_exams
@@ -31,7 +30,4 @@ def plan(spec: RunSpec) -> list[Step]:
     manifest = conclude(spec, graph, embedded, examined)  # Write the vectors, judge them, and name it all.
 
     splits, parts = (spec.cache.new_splits, spec.cache.parts) if spec.cache else (spec.snapshot.splits, 0)
-    has_twins = bool(
-        keeps_holders(spec) and spec.cache and spec.cache.on_workers and not spec.cache.stores_apart
-    )
-    return build(manifest, layout(spec).tasks | {"split": splits, "kept": parts}, has_twins=has_twins)
+    return build(manifest, layout(spec).tasks | {"split": splits, "kept": parts})

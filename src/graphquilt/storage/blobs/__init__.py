@@ -80,14 +80,6 @@ class Blobs(Protocol):
         with suppress(UnavailableError):
             self.put(blob)
 
-    def is_holder(self, ref: BlobRef) -> bool:
-        """Whether a put would write one of the blob's copies to this machine's own disk."""
-        return False
-
-    def put_here(self, blob: Sealed) -> BlobRef:
-        """Like `put`, but a holder writes only its own copy. Someone must then see to the others."""
-        return self.put(blob)
-
     def unstash(self, reading: Reading) -> None:
         """Get the parts of a stashed blob, unless that would mean waiting."""
         with suppress(BlobLostError, UnavailableError):
@@ -284,11 +276,6 @@ class Blobs(Protocol):
     def nodes(self) -> Sequence[str]:
         """The storage nodes that hold precious blobs, unless the home holds those itself."""
         return ()
-
-    @property
-    def are_stores_apart(self) -> bool:
-        """Whether those are not just the workers."""
-        return bool(self.nodes) and self.nodes != self.roster_of("")
 
     @property
     def copies(self) -> int:

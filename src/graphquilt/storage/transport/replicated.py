@@ -263,18 +263,6 @@ class ReplicatedBlobs(Blobs):
             if holders := self._sound_holders(reading.refs[0]):
                 self.read(reading, among=holders)
 
-    def is_holder(self, ref: BlobRef) -> bool:
-        return self._here is not None and self._here.name in self._sound_holders(ref)[:COPIES]
-
-    def put_here(self, blob: Sealed) -> BlobRef:
-        if (
-            self._here
-            and self.is_holder(blob.ref)
-            and _put_directly(self._here, blob, self._catalog_identity())
-        ):
-            return blob.ref
-        return self.put(blob)
-
     def _sound_holders(self, ref: BlobRef) -> list[str]:
         suspects = self._stores.suspects()
         return [node for node in self._preferred(ref) if node not in suspects]
