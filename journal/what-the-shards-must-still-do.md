@@ -5,7 +5,7 @@
 A usual night brings 4% of a lake's rows, yet the shards' steps took 0.65 CPU µs and 34 bytes for each row of the window. The aim was 0.3 µs and 8 bytes, by work in proportion
 to tonight's keys. A fresh night's index was to take half of its time. **Both aims are missed,** and the steps still pass over every kept arc and every node.
 
-All figures are for a lake of 31 M rows with UUIDs, in 64 shards and partitions, with the steps run as `benchmarks chain` runs them. They are ns and bytes for each row of the window.
+Unless they say otherwise, the figures are for a lake of 31 M rows with UUIDs, in 64 shards and partitions, with the steps run as `benchmarks chain` runs them. They are ns and bytes for each row of the window.
 The machine, a Xeon, had a load of 40 to 80, and equal runs differed by a fifth.
 
 ## Why the survey is no difference
@@ -74,6 +74,9 @@ The new version also has that day's other changes to storage.
 | `route` | 259, 280, 287 | 240, 281, 241 | 22, 22 | 15 | 12 to 19 | 0.9, 0.9 |
 | The dated checks, `recall` | | | | 84 | 83 to 86 | 3.8, 3.8 |
 | **All** | **2280** | **1930** | **150, 125** | **640** | **550** | **34, 33** |
+
+Through the command, on 88 M rows and an idle machine of 32 cores, one fresh night's `parse` fell from 249 CPU s to 192, `number` from 49 to 36, and `route` from 49 to 39.
+On the third night these steps take 46 s, where the aim was 25: `survey_kept` 17.7, `number` 15.2, `parse` 3.0, `identify` 2.9, `check_stamps` 2.7, `recall` 2.4, `merge_days` 1.5 and `route` 1.0.
 
 What stands in the way is spread thin. Of a fresh `parse`, a third decodes the files. The keys, the counts by day and the writing of blobs have an eighth each, and the summaries a tenth.
 In `number` a fifth stores its 14 outputs, and no line of the rest has over a tenth. To go lower, a node's number must outlast the night, and the checks must do without minima.
