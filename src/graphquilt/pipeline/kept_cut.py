@@ -22,8 +22,7 @@ from graphquilt.pipeline.index import collect as patching
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.route import Announced, RoutedArcs
 from graphquilt.pipeline.index.weighing import trainable_arcs
-from graphquilt.pipeline.pack.members import Share
-from graphquilt.pipeline.pack.subgraphs import Packed, packed
+from graphquilt.pipeline.pack.subgraphs import Packed, Share, packed
 from graphquilt.pipeline.publish.edges import SetAside, set_aside
 from graphquilt.pipeline.returning import Whereabouts
 

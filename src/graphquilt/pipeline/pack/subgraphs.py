@@ -1,13 +1,14 @@
 """Putting together each partition's subgraph: its own nodes, their arcs, and its anchors."""
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple, Self
 
 import numpy as np
 
 from graphquilt.dataflow import Facts, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import F32, I32, I64, Columns, Ragged, RaggedBy
-from graphquilt.kernels.grouping import inverse, renumber
+from graphquilt.kernels.grouping import bounds_of, group, inverse, renumber, take
+from graphquilt.method.arcs import Arcs, count_arcs_in
 from graphquilt.method.negatives import Population
 from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.common import (
@@ -17,11 +18,11 @@ from graphquilt.pipeline.common import (
     Nodes,
     Rows,
     ShardSize,
+    is_landmark,
 )
 from graphquilt.pipeline.cut.assignment import Members, Probes
 from graphquilt.pipeline.frame.anchors import choose_anchors
 from graphquilt.pipeline.graph_sample import GraphSample
-from graphquilt.pipeline.pack.members import Share, joined_arcs, with_landmarks
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import ask, number_rows
 
@@ -70,6 +71,30 @@ class Packed(Outputs):
     size: PartitionSize
 
 
+class Share(NamedTuple):
+    """Some of a partition's members, in order of shard and rank, with heads that are `rows` of their own."""
+
+    members: I64
+    whereabouts: Whereabouts
+    arcs: Arcs
+    rows: I64
+    arcs_in: I32
+
+    @classmethod
+    def of(cls, members: I64, whereabouts: Whereabouts, arcs: Arcs, rows: I64) -> Self:
+        return cls(members, whereabouts, arcs, rows, count_arcs_in(arcs.heads, len(rows)))
+
+    @classmethod
+    def received(cls, sent: Members, shards: int) -> Self:
+        """This uses them up, and joins the slices of each giant."""
+        members, places = number_rows(sent.handles[:0], sent.handles, shards)
+        rows, heads = number_rows(members[:0], sent.pop("head_handles"), shards)
+        order, bounds = group(places, len(members))
+        arcs = Arcs(bounds_of(sent.lengths), heads, sent.pop("weights")).of_nodes(order)
+        whereabouts = Whereabouts.concatenated([sent]).take(order[bounds[:-1]])
+        return cls.of(members, whereabouts, arcs._replace(bounds=arcs.bounds[bounds]), rows)
+
+
 @step("pack", per="partition", checkpoint=True)
 def pack(
     task: Task,
@@ -97,12 +122,12 @@ def packed(
 
     own, places = numbered(np.empty(0, np.int64), [each.members for each in shares])
     sample = GraphSample.draw(task, offered, sizes)
-    nearby, arcs_in = with_landmarks(own, shares, sizes)
+    nearby, arcs_in = _with_landmarks(own, shares, sizes)
     subgraph, anchors, sample = choose_anchors(nearby, arcs_in, len(own), sample, frame, links, sizes)
     ends = [each.rows[np.flatnonzero(each.arcs_in)] for each in shares]
     nodes, heads = numbered(subgraph, ends)
     nodes, sampled = renumber(nodes, np.append(sample.landmarks, sample.others))
-    arcs = joined_arcs(shares, places, heads, len(own))
+    arcs = _joined_arcs(shares, places, heads, len(own))
     cut_arcs = int(np.count_nonzero(arcs.heads >= len(own)))
     enquiries, enquired = _enquire(nodes, arcs.counts() * task.spec.continues, len(sizes))
     whereabouts = Whereabouts.concatenated([each.whereabouts for each in shares])
@@ -116,6 +141,26 @@ def packed(
         probes=Probes.of(nodes, arcs),
         size=PartitionSize(subgraph_rows=len(subgraph), arcs=len(arcs.heads), cut_arcs=cut_arcs),
     )
+
+
+def _with_landmarks(own: I64, shares: Sequence[Share], sizes: Sequence[ShardSize]) -> tuple[I64, I64]:
+    """The members and the other landmarks that they lead to, and how many arcs lead to each landmark."""
+    chosen = [(each, np.flatnonzero(is_landmark(each.rows, sizes) & (each.arcs_in > 0))) for each in shares]
+    nodes, rows = number_rows(own, np.concatenate([each.rows[at] for each, at in chosen]), len(sizes))
+    counts = np.concatenate([each.arcs_in[at] for each, at in chosen])
+    return nodes, np.bincount(rows, counts, len(nodes)).astype(np.int64)
+
+
+def _joined_arcs(shares: Sequence[Share], places: Sequence[I32], heads: Sequence[I32], owned: int) -> Arcs:
+    """Each share's members have these `places`, and those of its rows that arcs lead to are these `heads`."""
+    joined = None
+    for share, its_places, its_heads in zip(shares, places, heads, strict=True):
+        new_rows, counts = np.zeros(len(share.rows), np.int32), np.zeros(owned, np.int64)
+        new_rows[np.flatnonzero(share.arcs_in)], counts[its_places] = its_heads, share.arcs.counts()
+        arcs = Arcs(bounds_of(counts), take(new_rows, share.arcs.heads), share.arcs.weights)
+        joined = joined.joined(arcs) if joined else arcs
+    assert joined
+    return joined
 
 
 def _enquire(nodes: I64, arc_counts: I64, shards: int) -> tuple[Shuffle[Enquiries], Rows]:
