@@ -73,6 +73,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Keeping the arcs](keeping-the-arcs.md) | Holders, giants, tags in place of negative rows, and what a patch costs |
 | [Patching the partitions](patching-the-partitions.md) | A lasting order in place of lasting numbers, fewer exchanges, the kept halo, and what is left |
 | [What the shards must still do](what-the-shards-must-still-do.md) | Why the survey and the stamps still cover the whole graph, and what cheaper keys gained |
+| [Reading the kept arcs once](reading-the-kept-arcs-once.md) | Fewer steps and second copies before training, and why the cut does not lag |
 | [What the new night costs](what-the-new-night-costs.md) | CPU time, bytes and slow links beside e68a9a18, and the targets that were missed |
 | [A refresh takes over what is unchanged](a-refresh-takes-over-what-is-unchanged.md) | A borrowed cache, an inherited score, a day of refreshes, and nights on slow links |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol, and HTTP libraries against our own code |

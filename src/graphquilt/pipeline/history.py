@@ -2,6 +2,7 @@
 
 Only steps that `train` waits for may read the previous run. If a part of it is lost the run starts again, and
 that must never cost a saved partition. So whatever the later steps need of it is handed on to them.
+They go back to it only if that has been lost too.
 """
 
 from collections.abc import Sequence
