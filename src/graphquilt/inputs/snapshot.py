@@ -293,7 +293,7 @@ def _rows_left_out(
     excerpts = [excerpt_of(rows) for some in sample for rows in some]
     is_whole, count = len(sample) == len(windowed), len(sample)
     if len(excerpts) > SAMPLED_FILES and any(each.tested for each in excerpts):  # A condition cuts them all.
-        excerpts.sort(key=lambda each: zlib.crc32(each.file.name.encode()))
+        excerpts.sort(key=lambda each: zlib.crc32(each.file.name.encode()) / each.rows)
         excerpts, is_whole, count = excerpts[:SAMPLED_FILES], False, SAMPLED_FILES
     sampled_rows = sum(excerpt.rows for excerpt in excerpts)
     inside = in_parallel(
