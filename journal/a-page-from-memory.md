@@ -36,3 +36,14 @@ The list has only keyed hashes, so a reader cannot ask where the erased nodes ar
 The server's workers get the list beside their editions and not in them, so an erasure does not wait for a night that is loading, or that cannot be read.
 An export of changes must name an erased node, or a loader would keep it. Each step records the list's digest, so that this happens once and not every hour.
 Each task of an export or a table carries the erasures since its night, at 22 bytes an id or 43 for an integer. For millions of them that should be a blob.
+
+## Conditions on attributes
+
+| Option | Verdict |
+|---|---|
+| A stock list for each condition | Each needs an index of its own, again at every step, and requests may name any number of them |
+| **A mask over the cells that are searched anyway** | Each value lists its nodes. Their places are found once for each step, in 20 ms for 100,000 |
+
+The scan now passes over a masked row before it multiplies, so among 100,000 products a lone request in one aisle of 200 takes 1.2 ms, and one without a condition 2.6.
+At first only requests with the same condition shared a call, so hardly any did, and a worker gave 332 answers a CPU second. Sharing their lookups made that 523. They still cannot share a scan, which is why plain requests reach 1,150.
+Attributes go to the workers beside the editions, or each step would copy them again.

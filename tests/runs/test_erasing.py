@@ -285,3 +285,13 @@ def test_a_mistake_erases_nothing(shop, type, ids, complaint):
     with pytest.raises(UsageError, match=complaint):
         shop.erase(ids, type)
     assert shop.status() == {"finished": True, "erasures": [], "holders": []}
+
+
+def test_a_cluster_that_is_restored_keeps_its_list(tmp_path, cluster):
+    shop = Erasing(tmp_path, cluster.home.path)
+    shop.nights("a")
+    command(shop.home, "cluster", "backup", tmp_path / "catalog")
+    shop.erase()
+    command(shop.home, "cluster", "restore", tmp_path / "catalog", "--accept-loss")
+    shop.nights("b")
+    assert shop.degrees() == shop.expected()

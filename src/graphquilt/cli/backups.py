@@ -51,7 +51,7 @@ def restore(
 
     copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole, say=echo)
     _announce(copied, f"Restored {home.location}")
-    _note_backup(Home(home.location), Home(backup), is_new=False)
+    _note_backup(home, Home(backup), is_new=False)
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
     if moment := copied.erased_as_of:
@@ -61,12 +61,12 @@ def restore(
 
 
 def _note_backup(home: Home, backup: Home, *, is_new: bool) -> None:
-    """A home that is a backup itself would lose its seal."""
+    """A home that is a backup itself would lose its seal. As a reader, we shut no older release out."""
     from graphquilt.runs import backups, erasing
 
     try:
         if home.top().get(backups.SEAL_FILE) is None:
-            erasing.note_backup(home, backup.location, is_new=is_new)
+            erasing.note_backup(Home(home.location, is_reader=True), backup.location, is_new=is_new)
     except GraphquiltError as error:
         echo(f"warning: `graphquilt erase --status` will not know of {backup.location}: {error}", err=True)
 
