@@ -134,3 +134,8 @@ So 500 such machines might just hold the full size, and 250 of four cores would 
 On the fleet above, moving data cost nearly three times the computing, which one machine does not show. How much of the gain reaches such a fleet, and where does its time go now? The same 192 machines' load gives an exact before and after.
 
 **It is not answered yet.** No machines were to be had when we asked, so every figure above is of the old night.
+
+## Will the new night fit the full size?
+
+**The question.** With the default of three copies, the new night's peak was 1.7 times the old one's, and has since been cut by an amount that is known only by arithmetic on small partitions.
+Do machines of two cores, 8 GiB and 24.7 GB of free disk hold 80 M rows each for three nights, with a crash in the third? One machine here has neither the room nor such limits of memory. Eight are the fewest that spread three copies as a fleet does.
