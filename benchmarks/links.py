@@ -128,11 +128,11 @@ def main() -> None:
     enter_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The machines must be ended too.
     call("ip", "link", "add", "switch", "up", "type", "bridge")
-    call("ip", "address", "add", "10.77.0.1/24", "dev", "switch")
+    call("ip", "address", "add", "10.88.0.1/24", "dev", "switch")
 
     graphquilt = [options.python, "-m", "graphquilt"]
     machines = [f"m{number}" for number in range(options.machines)]
-    addresses = {name: f"10.77.0.{number}" for number, name in enumerate(CATALOG + machines, start=2)}
+    addresses = {name: f"10.88.0.{number}" for number, name in enumerate(CATALOG + machines, start=2)}
     rows = []
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
