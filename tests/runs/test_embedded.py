@@ -39,7 +39,11 @@ def test_a_run_is_published_and_leaves_only_what_it_keeps(cli):
     assert (status["run_id"], status["state"], status["nodes"], status["edges"]) == ("a", "published", 5, 9)
     assert len(status["stages"]) == 9
     assert [(p["saved"], p["attempts"]) for p in status["partitions"]] == [(True, 1)] * 10
-    assert sorted_steps(cli) == ["completion", "gather", "manifest", "stitch", "train"]
+    [snapshot] = cli.home.path.glob("blobs/run-" + "?" * 16)
+    assert len(list(snapshot.iterdir())) == 2, "its two lists stay, and no copy of the input"
+    assert sorted_steps(cli) == sorted(
+        [snapshot.name[4:], "completion", "gather", "manifest", "stitch", "train"]
+    )
     assert not cli.receipted("a", "pack")
     assert "a: published" in cli.call("status", "--watch")
     cli.run("a")
