@@ -18,7 +18,7 @@ from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
 from graphquilt.method.subgraph import Anchors, Subgraph
 from graphquilt.pipeline.common import CoarseVectors, Embedding
-from graphquilt.pipeline.train import attempts, stitch
+from graphquilt.pipeline.train import alone, stitch
 from graphquilt.settings import DIMENSION
 from support.inprocess import Run
 
@@ -39,7 +39,7 @@ def after_training(spoil: Callable[[Subgraph, F32], None]) -> Damage:
 
 def _skip_training() -> AbstractContextManager[Any]:
     """Only the partition's training is skipped. The gate uses the trainer too, and must keep working."""
-    return mock.patch.object(attempts, "training", mock.Mock())
+    return mock.patch.object(alone, "training", mock.Mock())
 
 
 def _noise(_: Subgraph, vectors: F32) -> None:
@@ -133,7 +133,7 @@ def spoiled_at_the_end(
 
 
 def first_attempt(packed: Run, partition: int) -> Result:
-    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[:1]):
+    with mock.patch.object(alone, "ATTEMPTS", alone.ATTEMPTS[:1]):
         return packed.perform("train", partition)
 
 

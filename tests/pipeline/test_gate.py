@@ -14,7 +14,7 @@ from graphquilt.method.subgraph import Anchors
 from graphquilt.pipeline.frame import anchors as anchor_steps
 from graphquilt.pipeline.frame import recall
 from graphquilt.pipeline.frame import vectors as frame_steps
-from graphquilt.pipeline.train import attempts
+from graphquilt.pipeline.train import alone
 from graphquilt.settings import InputSettings, RunSettings
 from graphquilt.tools.synth import writing
 from graphquilt.tools.synth.recipe import Recipe
@@ -210,7 +210,7 @@ def test_a_recut_partition_fails_if_only_one_half_is_broken(sound):
         if 0 in half.owned:
             vectors[:] = SPOILS["noise"](vectors)
 
-    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
+    with mock.patch.object(alone, "ATTEMPTS", alone.ATTEMPTS[-1:]):
         assert not sound.perform("train", 0).refusal
         with after_training(spoil_one_half)():
             assert sound.perform("train", 0).refusal
@@ -263,7 +263,7 @@ def test_only_recutting_rescues_a_partition_whose_edges_are_noise_that_scatters_
 
 def test_a_recut_on_a_continued_night_saves_both_halves_where_training_would_have(sound, tmp_path):
     tonight = next_night(sound, tmp_path, until="train")
-    with mock.patch.object(attempts, "ATTEMPTS", attempts.ATTEMPTS[-1:]):
+    with mock.patch.object(alone, "ATTEMPTS", alone.ATTEMPTS[-1:]):
         recut = tonight.perform("train", 0)
     assert mean_cosine(tonight, recut, tonight.results["train"][0]) > 0.9
 

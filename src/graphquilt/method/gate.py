@@ -131,7 +131,7 @@ def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
 
     A frame that was wrong before it was sealed would draw the partition out of last night's space.
     """
-    if subgraph.last_night is None:
+    if not len(subgraph.last_night):
         return False
     anchors = subgraph.anchors
     is_own = (anchors.rows < subgraph.arcs.nodes) & ~anchors.held_out

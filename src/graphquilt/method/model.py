@@ -98,16 +98,8 @@ class Objective(NamedTuple):
 
     @classmethod
     def of(
-        cls,
-        nodes: I64,
-        arcs: Arcs,
-        population: Population,
-        temperature: float,
-        usable: Mask | None = None,
-        trust: F32 = USUAL,
+        cls, nodes: I64, arcs: Arcs, population: Population, temperature: float, trust: F32 = USUAL
     ) -> Self:
-        """Arcs to hubs and to leaves count for less, and those to rows that are not `usable` for nothing."""
+        """Arcs to hubs and to leaves count for less."""
         factors = handles.by_grade(trust * handles.ATTENTION, nodes)
-        if usable is not None:
-            factors *= usable
         return cls(nodes, arcs.normalised(factors), population, temperature, trust)

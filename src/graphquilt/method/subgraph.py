@@ -11,7 +11,7 @@ from graphquilt.kernels.grouping import take
 from graphquilt.kernels.quantization import Codes8, decode
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.landmarks import LINKS
-from graphquilt.method.model import Model, Objective
+from graphquilt.method.model import Model
 from graphquilt.method.negatives import Population
 from graphquilt.method.partitioning import bisect
 
@@ -61,13 +61,10 @@ class Subgraph:
     anchors: Anchors
     population: Population
     temperature: float
-    last_night: I8 | None = None
-    """If a full run continues another, each own node's vector in that, or zeros if the node has changed."""
+    last_night: I8
+    """A row for each own node, which is zero if it has changed. On a fresh night there are none."""
     waiting: Mask | None = None
     """The rows that need not be trained until the stitch: see `with_controls`."""
-
-    def objective(self, arcs: Arcs, usable: Mask | None = None) -> Objective:
-        return Objective.of(self.handles, arcs, self.population, self.temperature, usable)
 
     def mask(self, rows: I32) -> Mask:
         marked = np.zeros(len(self.handles), np.bool_)

@@ -1,7 +1,6 @@
 """Training: each partition alone until it aligns with the frame, and then all of them across the seams.
 
 alone      trains one partition, rotates it onto the frame, and saves it
-attempts   retrains or re-cuts a partition that fails the gate
 memory     keeps what training needs of each node from night to night
 halo       fetches the vectors of the neighbours in other partitions
 stitch     trains against those too

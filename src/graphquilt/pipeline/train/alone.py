@@ -4,23 +4,40 @@ A partition sees only its own subgraph. If the run continues another, its unchan
 night left them.
 """
 
+from dataclasses import replace
+from typing import NamedTuple
+
 import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Task, step
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import U8
 from graphquilt.kernels.linalg import multiply
-from graphquilt.method import starts, tuning
+from graphquilt.kernels.randomness import derive
+from graphquilt.method import gate, starts, training, tuning
 from graphquilt.method.model import in_blocks
-from graphquilt.method.starts import Trainee
 from graphquilt.method.subgraph import Anchors, Subgraph
+from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
-from graphquilt.pipeline.train.attempts import Aligned, Attempt, train_until_passed
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.settings import DIMENSION
+
+
+class Attempt(NamedTuple):
+    name: str
+    effort: int
+    recut: bool
+    """Whether the partition is trained as two halves, whose anchors stay at their frame vectors."""
+
+
+ATTEMPTS = (
+    Attempt("training", effort=1, recut=False),
+    Attempt("retraining", effort=4, recut=False),
+    Attempt("re-cutting", effort=4, recut=True),
+)
 
 
 class Trained(Outputs):
@@ -40,10 +57,9 @@ def train(
     night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
-    owned = graph.arcs.nodes
+    owned, threshold = graph.arcs.nodes, task.spec.settings.max_alignment_error
     if not task.spec.continues:  # It was given only so that no partition is saved before it has been read.
         memory = None
-    last_night = memory.table if memory else fixed_point.empty_table(0)
     whole = Subgraph(
         handles=graph.handles,
         arcs=graph.arcs,
@@ -52,26 +68,62 @@ def train(
         anchors=anchors,
         population=sample.population(graph),
         temperature=night.first_temperature,
-        last_night=last_night if memory else None,
+        last_night=memory.table if memory else fixed_point.empty_table(0),
     ).alone()
     if task.spec.keeps_cut:
-        whole = starts.with_controls(whole, last_night)
-
-    def start(subgraph: Subgraph, seed: int, attempt: Attempt) -> Trainee:
-        return starts.from_frame(subgraph, last_night, seed, anchors_fixed=attempt.recut)
-
-    def finish(part: Aligned) -> U8:
-        coarse = np.empty((owned, DIMENSION // 2), np.uint8)
-        is_new = np.ones(owned, np.bool_)
-        if memory and part.subgraph.waiting is not None:
-            coarse = memory.shown.copy()
-            is_new = ~fixed_point.has_vector(last_night)
-        for rows in in_blocks(part.subgraph.owned[is_new[part.subgraph.owned]]):
-            coarse[rows] = quantization.coarsen(multiply(part.model.vectors(rows), part.rotation))
-        return coarse
-
+        whole = starts.with_controls(whole)
     phase = tuning.CHANGED_ALONE if task.spec.keeps_cut else tuning.ALONE
-    outcome = train_until_passed(task, night, whole, start, finish, phase, nodes=owned, edges=size.arcs // 2)
-    if isinstance(outcome, Refused):
-        return outcome
-    return Trained(vectors=Lookup.write(task, CoarseVectors(outcome.codes)), facts=outcome.facts)
+    errors: list[float | None] = []
+    for attempt in ATTEMPTS:
+        codes = memory.shown.copy() if memory else np.empty((owned, DIMENSION // 2), np.uint8)
+        error = _make_attempt(task, night, attempt, whole, phase, codes)
+        errors.append(None if error is None else round(error, 4))
+        facts = PartitionFacts(
+            nodes=owned,
+            edges=size.arcs // 2,
+            anchors=len(whole.anchors.rows),
+            held_out_anchors=len(whole.anchors.held_out_rows),
+            work=len(whole.arcs.heads) * phase.epochs,
+            errors=tuple(errors),
+        )
+        if (errors[-1] or 0) <= threshold:
+            return Trained(vectors=Lookup.write(task, CoarseVectors(codes)), facts=facts)
+    tried = ", ".join(f"{error} after {each.name}" for each, error in zip(ATTEMPTS, errors, strict=True))
+    reason = f"partition {task.index} does not align: its alignment error was {tried}, "
+    return Refused(facts, f"{reason}and the threshold is {threshold}")
+
+
+def _make_attempt(
+    task: Task, night: Night, attempt: Attempt, whole: Subgraph, phase: tuning.Phase, codes: U8
+) -> float | None:
+    """Set the `codes` of all but the settled nodes, and return the error."""
+    settings = task.spec.settings
+    # The seed changes from night to night, or every night would draw the same negatives.
+    seed = derive(settings.seed, attempt.name, task.index, night.number)
+    # With very long training the nodes forget their starts, which may be all that ties them to the frame.
+    effort = min(settings.effort, 1) if attempt.recut else settings.effort
+    phase = phase._replace(epochs=round(phase.epochs * effort * attempt.effort))
+    if attempt.effort > 1:  # The settled nodes may be what is wrong.
+        whole = replace(whole, waiting=None)
+    subgraphs = [whole]
+    if attempt.recut:
+        subgraphs = whole.halves(starts.from_frame(whole, seed, anchors_fixed=True).model, seed)
+    errors = []
+    for subgraph in subgraphs:
+        model, objective, speeds = starts.from_frame(subgraph, seed, anchors_fixed=attempt.recut)
+        rows = subgraph.owned
+        started = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=rows)
+        training.train(model, objective, phase, speeds, seed, task.threads)
+        rotation, error = gate.align(subgraph, model, started)
+        witnesses = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=rows)
+        if subgraph.waiting is not None:
+            rows = rows[~fixed_point.has_vector(subgraph.last_night)]
+        for some in in_blocks(rows):
+            codes[some] = quantization.coarsen(multiply(model.vectors(some), rotation))
+        # What is saved must be what the gate has judged.
+        spoiled = witnesses.turned(rotation).error(codes)
+        errors += [
+            error,
+            spoiled if spoiled > gate.limit_after_training(settings.max_alignment_error) else None,
+        ]
+    return gate.worst(*errors)

@@ -164,9 +164,7 @@ class _Round:
         strained = self._strains / np.float32(tuning.STRAIN_OF_FULL_SPEED)
         speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + strained
         speeds = (rewired + speeds * ~self._bystanders).clip(tuning.SPEED_OF_A_QUIET_NODE, 1) * is_quiet
-        nodes, arcs, population, agreed, trust = self.objective
-        objective = Objective.of(nodes, arcs, population, agreed, trust=trust)
-        training.train(model, objective, tuning.QUIET, speeds, seed, self._task.threads)
+        training.train(model, Objective.of(*self.objective), tuning.QUIET, speeds, seed, self._task.threads)
 
     def _forget(self) -> Mask:
         """Returns the own rows that this has moved."""
