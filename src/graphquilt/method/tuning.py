@@ -99,8 +99,9 @@ class Phase(NamedTuple):
 
 ALONE = Phase(epochs=6, negatives=192, learning_rates=(1.5, 1.5), kept=0.05)
 """A partition by itself does not slow down, since the stitch moves everything again."""
-CHANGED_ALONE = ALONE._replace(epochs=4)
-"""Among settled neighbours, a changed node soon finds its place."""
+CHANGED_ALONE = ALONE._replace(epochs=2)
+"""Among settled neighbours, a changed node soon finds its place. With more epochs, the scattered pieces of a
+new market each find a shape of their own."""
 EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_nodes=(7e5, 1e6), kept=0.13)
 """Each round but the last is short, since the neighbours are moving too."""
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
