@@ -48,7 +48,7 @@ class Read:
         buckets = [(shard, bucket) for shard in manifest.shards for bucket in range(shard.degrees.count)]
         self.vectors = published.vectors[rows]
         found = lookup.find(done.blobs, manifest, published.keys, BiasFormula.of(manifest, relation))
-        self.queries = found.vectors(done.blobs, manifest.query_tables)[rows]
+        self.queries = found.vectors(done.blobs, manifest, of_queries=True)[rows]
         biases, degrees = found.biases, found.degrees
         base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         self.degrees = degrees[rows]

@@ -97,7 +97,6 @@ class Outline(Frozen):
     partition_count: int
     night: int
     row_sample: BlobRef | None = None
-    turn: BlobRef | None = None
     training_temperature: float = TEMPERATURE
     unseen_below: int | None = None
     unseen: BlobRef | None = None
@@ -108,6 +107,8 @@ class Outline(Frozen):
     has_stamps: bool = False
     has_axes: bool = False
     """Whether the manifest's last section but one has them: see `Axes`."""
+    has_turn: bool = False
+    """Whether the section before that has the rotation that the vectors have had, and the memory has not."""
 
 
 class Manifest(Frozen):
@@ -133,8 +134,6 @@ class Manifest(Frozen):
     """That of the last round of training, and so of the next night's first."""
     row_sample: BlobRef | None = None
     """By which the next night is checked. A run whose edges have no times has none, nor has 0.4."""
-    turn: BlobRef | None = None
-    """The rotation that the vectors have had, and the parts' memory has not."""
     cells: tuple[BlobRef, ...] = ()
     """Only versions 0.3 and 0.4 wrote these, one for each partition."""
     unseen_below: int | None = None
@@ -205,13 +204,12 @@ class Manifest(Frozen):
             **shared, shard_count=len(self.shards), part_count=len(self.parts), has_stamps=has_stamps
         )
 
-    def write(self, blobs: Blobs, space: str, axes: F32 | None = None) -> BlobRef:
+    def write(self, blobs: Blobs, space: str, axes: F32 | None = None, turn: F32 | None = None) -> BlobRef:
         """After the whole document come pieces of it, for the tasks that need only those."""
-        outline = self.outline.model_copy(update={"has_axes": axes is not None})
+        outline = self.outline.model_copy(update={"has_axes": axes is not None, "has_turn": turn is not None})
         documents = [self, outline, *self.shards, *self.parts]
         sections = [each.model_dump_json(exclude_none=each is not self).encode() for each in documents]
-        if axes is not None:
-            sections.append(axes.tobytes())
+        sections += [each.tobytes() for each in (turn, axes) if each is not None]
         return blobs.put_sections(space, [*sections, _TABLES.dump_json(self.vector_tables)])
 
     @cached_property
@@ -262,6 +260,13 @@ def read_parts(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> dict[
     numbers = numbers if outline.part_count else []
     sections = blobs.read_sections([(manifest, 2 + outline.shard_count + number) for number in numbers])
     return {at: Part.model_validate_json(bytes(each)) for at, each in zip(numbers, sections, strict=True)}
+
+
+def read_turn(blobs: Blobs, manifest: BlobRef) -> F32 | None:
+    if not read_outline(blobs, manifest).has_turn:
+        return None
+    [section] = blobs.read_sections([(manifest, manifest.count - 3)])
+    return np.frombuffer(section, np.float32).reshape(DIMENSION, DIMENSION)
 
 
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:

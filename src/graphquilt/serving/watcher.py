@@ -195,7 +195,6 @@ def _needed(run: Run) -> set[BlobRef]:
     manifest = run.manifest
     unread = {
         manifest.row_sample,
-        manifest.turn,
         manifest.unseen,
         *(ref for shard in manifest.shards for ref in (shard.signatures, shard.stamps)),
         *(ref for part in manifest.parts for ref in (part.memory, part.memory_rows)),

@@ -103,9 +103,9 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     finished, proposals = embedded.finished, embedded.proposals
     aside, described, placed, ranking, holdout = examined
 
-    turned = None
+    turn = None
     if spec.is_turned:
-        turned = turn_back(joined(graph.recalled.for_turning), addresses, finished)
+        turn = turn_back(joined(graph.recalled.for_turning), addresses, finished)
     judges = choose_judges(
         volunteers=joined(numbered.volunteers),
         catalogues=joined(numbered.catalogues),
@@ -120,7 +120,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         keys=described.keys,
         finished=finished,
         placed=placed,
-        turn=turned.turn if turned else None,
+        turn=turn,
         recent=described.popularity,
         leanings=embedded.leanings,
         addresses=addresses,
@@ -155,7 +155,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         queries=every(published.queries),
         memories=every(embedded.memory),
         memory_rows=every(published.memory_rows),
-        turn=turned.kept if turned else None,
+        turn=turn,
         popularity=every(directory.popularity),
         ranking=ranking,
         judges=judges,

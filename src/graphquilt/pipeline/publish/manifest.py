@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from graphquilt.dataflow import Kept, Outputs, Refused, Replan, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.method.bias import Ranking
+from graphquilt.pipeline.common import Turn
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.labels import Labels
@@ -42,7 +43,7 @@ def write_manifest(
     queries: Sequence[BlobRef | None],
     memories: Sequence[BlobRef],
     memory_rows: Sequence[BlobRef],
-    turn: BlobRef | None,
+    turn: Turn | None,
     popularity: Sequence[BlobRef | None],
     ranking: Ranking,
     judges: Judges,
@@ -104,7 +105,6 @@ def write_manifest(
         partition_count=layout(task.spec).partitions,
         night=night.number,
         row_sample=row_sample,
-        turn=turn,
         parts=tuple(parts),
         popular_as_of=now,
         training_temperature=agreed_temperature(night, proposals),
@@ -144,4 +144,6 @@ def write_manifest(
     )
     # A graph that has none of last night's nodes is in a space of its own.
     axes = last_axes if last_axes and likeness.returning else Axes.fit(task.blobs, manifest.vector_tables)
-    return Concluded(manifest=manifest.write(task.blobs, task.space, axes.directions), facts=facts)
+    return Concluded(
+        manifest.write(task.blobs, task.space, axes.directions, turn.rotation if turn else None), facts
+    )

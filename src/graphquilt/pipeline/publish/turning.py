@@ -6,29 +6,20 @@ night, so within weeks no vector would be like its first.
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Lookup, Outputs, Task, step
-from graphquilt.dataflow.transport import write_columns
+from graphquilt.dataflow import Lookup, Task, step
 from graphquilt.kernels import quantization
 from graphquilt.method import procrustes
 from graphquilt.pipeline.common import Addresses, Embedding, Turn, by_number
 from graphquilt.pipeline.returning import Returning
-from graphquilt.storage.blobs import BlobRef
-
-
-class Turned(Outputs):
-    turn: Turn
-    kept: Kept[BlobRef]
-    """The same, by which the next night turns the memory."""
 
 
 @step("publish", per="run")
 def turn_back(
     task: Task, returning: Returning, addresses: Lookup[Addresses], finished: Lookup[Embedding]
-) -> Turned:
+) -> Turn:
     """Fit the rotation that brings a sample of the returning nodes nearest to where they were last night."""
     codes = by_number(finished, addresses, returning.numbers).codes
     is_sound = quantization.normalise(codes)  # Any other is for its owner to report.
     tonight = quantization.decode(codes[is_sound])
     last_night = quantization.decode(returning.codes[is_sound])
-    turn = Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)
-    return Turned(turn, write_columns(task, turn))
+    return Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)

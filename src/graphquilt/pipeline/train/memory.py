@@ -9,16 +9,15 @@ from typing import Annotated, Self
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Task
-from graphquilt.dataflow.transport import read_columns
 from graphquilt.kernels import fixed_point, rotations
 from graphquilt.kernels.columns import F32, I8, U8, Columns, Mask, Width, schema
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import strain, tuning
 from graphquilt.method.model import Model
-from graphquilt.pipeline.common import Rows, Turn
-from graphquilt.pipeline.history import NEW, last_run
+from graphquilt.pipeline.common import Rows
+from graphquilt.pipeline.history import NEW
 from graphquilt.pipeline.returning import Whereabouts
-from graphquilt.published.format import read_parts
+from graphquilt.published.format import read_parts, read_turn
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef
 
@@ -67,27 +66,23 @@ class Memory(Columns):
     def _read(cls, task: Task, history: Whereabouts) -> tuple[Self, Mask]:
         """Also returns which nodes have a memory. Any row does for the others."""
         assert task.spec.previous is not None
-        numbers, turn = np.unique(history.tables[history.rows != NEW]).tolist(), last_run(task).turn
+        numbers = np.unique(history.tables[history.rows != NEW]).tolist()
         parts = {
             at: (part.memory, part.memory_rows)
             for at, part in read_parts(task.blobs, task.spec.previous, numbers).items()
-            if part.memory and task.spec.can_use(*filter(None, [part.memory, part.memory_rows, turn]))
+            if part.memory and task.spec.can_use(part.memory, part.memory_rows or part.memory)
         }
         is_known = np.isin(history.tables, list(parts))
         if not is_known.any():
             blanks = (np.zeros((len(is_known), *each.row_shape), each.dtype) for each in schema(cls))
             return cls(*blanks), is_known
         picks = np.where(is_known, np.arange(len(is_known)), is_known.argmax())
-        tables, rows = (
-            np.searchsorted(list(parts), history.tables[picks]).astype(np.int32),
-            history.rows[picks],
-        )
+        tables = np.searchsorted(list(parts), history.tables[picks]).astype(np.int32)
+        rows = history.rows[picks]
         memories, orders = zip(*parts.values(), strict=True)
         if all(orders):
             rows = Lookup(task.blobs, orders, Rows).gather(tables, rows).rows
         found = Lookup(task.blobs, memories, cls).gather(tables, rows)
-        if turn:  # Shown rows follow when they lag.
-            rotations.turn_table(
-                found.table, history.returning, read_columns(task.blobs, Turn, [turn]).rotation
-            )
+        if (turn := read_turn(task.blobs, task.spec.previous)) is not None:
+            rotations.turn_table(found.table, history.returning, turn)  # Shown rows follow when they lag.
         return found, is_known
