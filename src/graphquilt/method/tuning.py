@@ -151,18 +151,20 @@ LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
 
 CONTINUED_STITCHES = 3
 """Its rounds. Most neighbours stand still, and a fourth gains neither recall nor takeovers."""
-QUIET = Phase(epochs=1, negatives=768, learning_rates=(1.2, 1.2), most_nodes=(4e6, 4e6))
+QUIET = Phase(epochs=1, negatives=1536, learning_rates=(1.2, 1.2), most_nodes=(4e6, 4e6))
 """Of the nodes that are not awake. A growing graph would like a larger step, and a sliding one a smaller."""
+SHARE_REWIRED_OF_HALF_THE_NEGATIVES = 0.3
+"""New edges then move quiet nodes more than the noise of that does. In a still graph it would show."""
 SAMPLE_OF_AN_EARLY_ROUND = 2048
 """Its few batches draw no more global negatives than this, and each would have to be gathered."""
 SPEED_PER_SHARE_REWIRED = 2
-SPEED_OF_A_QUIET_NODE = 0.17
+SPEED_OF_A_QUIET_NODE = 0.14
 """One with last night's edges goes by the share of its partition that has others. At full speed the vectors
 of a graph that stands still would wander. Below this least speed, eight bits would lose the step."""
 OWN_WEIGHT_IN_POSE = 0.5
 """Against 1 for the mean of the neighbours. With none, a spoiled vector would cause its node no strain."""
-STRAIN_THAT_WAKES = 0.1
-"""With 0.15, a seventh of a lake's nodes are awake and not a quarter, for 0.4% less recall."""
+STRAIN_THAT_WAKES = 0.075
+"""With 0.1, fewer nodes are awake, and accounts that gain many edges lose 1% of recall."""
 STRAIN_OF_FULL_SPEED = 0.15
 """A bystander is woken only at this too, since the new starts of its neighbours strain it with noise."""
 STRAIN_OF_A_MISPLACED_NODE = 0.4

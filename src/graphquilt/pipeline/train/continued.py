@@ -164,7 +164,9 @@ class _Round:
         strained = self._strains / np.float32(tuning.STRAIN_OF_FULL_SPEED)
         speeds = share * np.float32(tuning.SPEED_PER_SHARE_REWIRED) + strained
         speeds = (rewired + speeds * ~self._bystanders).clip(tuning.SPEED_OF_A_QUIET_NODE, 1) * is_quiet
-        training.train(model, Objective.of(*self.objective), tuning.QUIET, speeds, seed, self._task.threads)
+        spared = min(float(share) / tuning.SHARE_REWIRED_OF_HALF_THE_NEGATIVES, 1) / 2
+        phase = tuning.QUIET._replace(negatives=round(tuning.QUIET.negatives * (1 - spared)))
+        training.train(model, Objective.of(*self.objective), phase, speeds, seed, self._task.threads)
 
     def _forget(self) -> Mask:
         """Returns the own rows that this has moved."""
