@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from graphquilt.method import training, tuning
+from graphquilt.pipeline.history import Night
+from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
 from support.inprocess import prepare, run
 from support.shapes import communities, edge_table, node_table, noise, write_graph
 from tests.pipeline.embedding import by_id, cosines, embed
@@ -77,3 +79,14 @@ def test_the_next_run_starts_at_last_nights_temperature(tmp_path):
         run(*prepare(graph, tmp_path / "blobs", first.manifest), until="train")
     assert temperature_of(first) != tuning.FIRST_TEMPERATURE
     assert {call.args[1].temperature for call in train.call_args_list} == {temperature_of(first)}
+
+
+def test_a_night_that_has_changed_its_temperature_does_not_go_back_to_last_nights():
+    """Or every night would wake all its nodes for one round, and keep the temperature that does not suit."""
+
+    def agreed(trained_at, wish):
+        wishes = Proposals(arcs=1, millionths=wish, trained_at=trained_at, thin_arcs=0, probes=[], cosines=[])
+        return agreed_temperature(Night(number=5, first_temperature=0.12), wishes)
+
+    assert agreed(120_000, 110_000) == 0.12
+    assert agreed(120_000, 107_000) == agreed(107_000, 111_000) == 0.107

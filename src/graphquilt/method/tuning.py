@@ -107,7 +107,7 @@ EARLY_STITCH = Phase(epochs=4, negatives=448, learning_rates=(1.6, 0.9), most_no
 LAST_STITCH = Phase(epochs=4, negatives=1536, learning_rates=(1.1, 0.3), most_nodes=(2e6, 8e6))
 """Small steps against many negatives remove the noise of the earlier rounds. In a large graph those have
 sharpened the fine structure, and this one restores the coarse."""
-EARLY_CONTINUED = EARLY_STITCH._replace(epochs=3, learning_rates=(1.8, 0.9))
+EARLY_CONTINUED = EARLY_STITCH._replace(epochs=4, negatives=320, learning_rates=(1.8, 0.9))
 """A changed node has far to go, and its settled neighbours are slow to give way."""
 LAST_CONTINUED = LAST_STITCH._replace(epochs=3, negatives=768)
 """Most nodes that are awake have few edges, and on a fresh night would get no more negatives than these."""
@@ -176,7 +176,7 @@ LEAST_COSINE_OF_AN_EARLY_ROW = 0.9
 """With less, a row is shown anew. The second holds after the first round. Four bits alone leave 0.994."""
 BEARABLE_CHANGE_OF_TEMPERATURE = 0.1
 """Quiet nodes would answer a change too slowly. So the temperature stays until the graph asks for one that
-differs by this share, and then every node is woken."""
+differs by this share, or by half of it after a fresh night. Then every node is woken."""
 
 # The frame.
 

@@ -18,6 +18,7 @@ class Proposals(Facts):
 
     arcs: int
     millionths: int
+    trained_at: int
     thin_arcs: int
     """Whole numbers, so that a total does not depend on the order of its terms."""
     probes: list[int]
@@ -32,6 +33,7 @@ class Proposals(Facts):
         return cls(
             arcs=proposal.arcs,
             millionths=proposal.arcs * round(proposal.temperature * _MILLION),
+            trained_at=proposal.arcs * round(objective.temperature * _MILLION),
             thin_arcs=round(proposal.arcs * proposal.thin_share),
             probes=counts.tolist(),
             cosines=[round(each * _MILLION) for each in sums.tolist()],
@@ -39,16 +41,14 @@ class Proposals(Facts):
 
 
 def agreed_temperature(night: Night, proposals: Proposals | None = None) -> float:
-    """The mean of all the proposals. A continued night keeps last night's, unless they are far from that."""
-    if proposals and proposals.arcs:
-        mean = proposals.millionths / proposals.arcs / _MILLION
-        found = temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
-        if (
-            not night.number
-            or abs(found / night.first_temperature - 1) > tuning.BEARABLE_CHANGE_OF_TEMPERATURE
-        ):
-            return found
-    return night.first_temperature
+    """The mean of all the proposals. A continued night keeps what it has, unless they are far from that."""
+    if not proposals or not proposals.arcs:
+        return night.first_temperature
+    mean, last = (each / proposals.arcs / _MILLION for each in (proposals.millionths, proposals.trained_at))
+    found = temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
+    # A fresh night's last round leaves a large graph wanting a colder one, which is best settled at once.
+    bearable = tuning.BEARABLE_CHANGE_OF_TEMPERATURE * min(night.number / 2, 1)
+    return last if abs(found / last - 1) < bearable else found
 
 
 def agreed_trust(proposals: Proposals | None) -> F32:
