@@ -23,11 +23,12 @@ from graphquilt.kernels.randomness import hashes
 from graphquilt.method import handles
 from graphquilt.method.landmarks import LINKS, quota
 from graphquilt.pipeline import layout as layouts
-from graphquilt.pipeline.common import Links, Nodes, Owners, Vectors
+from graphquilt.pipeline.common import Links, Nodes, Owners
 from graphquilt.pipeline.frame.vectors import Linked
 from graphquilt.pipeline.history import Changes
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.layout import layout
+from graphquilt.published.format import Vectors
 from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
 from support.inprocess import Run

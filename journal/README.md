@@ -45,6 +45,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Frame start or random start](frame-start-or-random-start.md) | Where a partition's vectors begin |
 | [Night after night](night-after-night.md) | Staying in one space |
 | [Thirty drifting nights](thirty-drifting-nights.md) | How a continued night keeps up with a fresh one |
+| [Rounds that hold only the change](rounds-that-hold-only-the-change.md) | Why the stitch cost 2.5 µs at 100 M rows, early rounds on a tenth of the halo, and a memory that is written once |
 | [Training where the graph changed](training-where-the-graph-changed.md) | Awake and quiet nodes, strain, shown rows, and why steadying went |
 | [Fraud rings](fraud-rings.md) | Finding a ring, even on the night when it arrives |
 | [The baseline](baseline.md), [the trainer](the-trainer.md) | The first design, and the trainer that has since been replaced |

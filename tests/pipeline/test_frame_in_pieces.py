@@ -10,8 +10,8 @@ from graphquilt.kernels.linalg import unit
 from graphquilt.method import tuning
 from graphquilt.method.landmarks import LINKS
 from graphquilt.pipeline import layout as layouts
-from graphquilt.pipeline.common import Vectors
 from graphquilt.pipeline.layout import layout, layout_for
+from graphquilt.published.format import Vectors
 from graphquilt.settings import InputSettings, RunSettings
 from support.inprocess import run
 from support.shapes import communities, edge_table, star, write_graph

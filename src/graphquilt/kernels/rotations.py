@@ -4,8 +4,6 @@ A rotation is split into a multiple of the identity, which is applied exactly, a
 products of bytes. So a vector is off by a sixtieth of the way that it is turned, and most turns are slight.
 """
 
-from typing import TypeAlias
-
 import numpy as np
 
 from graphquilt.kernels import fixed_point, quantization
@@ -17,7 +15,7 @@ from graphquilt.kernels.top_k import WORDS
 from graphquilt.settings import DIMENSION
 
 _SPLIT = "Tuple((f8, f8, f4[:, ::1]))"
-_Split: TypeAlias = tuple[float, float, F32]
+_Split = tuple[float, float, F32]
 """The multiple of the identity, and the step and the bytes of the rest. A last row has their excess."""
 
 

@@ -66,10 +66,6 @@ class Signed(Columns):
     checksums: I64
 
 
-class Vectors(Columns):
-    codes: Codes8
-
-
 class FrameVectors(Columns):
     codes: Codes8
     seals: I32

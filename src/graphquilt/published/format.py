@@ -282,13 +282,13 @@ def read_query_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
     return _whole_manifest(blobs, manifest).query_tables
 
 
-class _Vectors(Columns):
+class Vectors(Columns):
     codes: Codes8
 
 
 def gather_codes(blobs: Blobs, refs: Sequence[BlobRef], tables: I32, rows: I32) -> U8:
     """Row rows[i] of the table refs[tables[i]], for each i."""
-    return Lookup(blobs, refs, _Vectors).gather(tables, rows).codes
+    return Lookup(blobs, refs, Vectors).gather(tables, rows).codes
 
 
 def published_vectors(codes: U8) -> F32:
