@@ -1,6 +1,7 @@
 """A catalog's keys as one value: read from running members or from a folder, kept in a file, and loaded."""
 
 import gzip
+import re
 import shutil
 import tempfile
 import zlib
@@ -42,7 +43,7 @@ _PAGE: Final = 1000
 _PAGE_SECONDS: Final = 20
 _CONNECT_SECONDS: Final = 3
 _OF_HOLDS: Final = (LIVE.encode(), LASTING.encode(), LAPSED.encode())
-_OF_THE_MEMBERS: Final = (b"asking-witnesses", b"witnessed/", b"restarts/", b"passed-over/", b"era")
+_OF_THE_MEMBERS: Final = re.compile(rb"asking-witnesses|witnessed/|restarts/|passed-over/|era(?!sed)")
 """The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
 
 _ELSEWHERE = "the catalog was restored on other machines or disks"
@@ -123,7 +124,7 @@ class Backup(Frozen):
             name, lease = b64decode(pair["key"]), int(pair.get("lease", 0))
             if name == FORMING.encode() and not is_forming(b64decode(pair.get("value", ""))):
                 continue  # A new epoch gets its bolt once it has formed.
-            if name.startswith(_OF_HOLDS) or not (lease or name.startswith(_OF_THE_MEMBERS)):
+            if name.startswith(_OF_HOLDS) or not (lease or _OF_THE_MEMBERS.match(name)):
                 keys.append(Key(int(pair["mod_revision"]), pair["key"], pair.get("value", ""), lease))
         try:
             return cls(revision=revision, keys=tuple(sorted(keys)))
