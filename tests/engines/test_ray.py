@@ -147,7 +147,8 @@ def test_repeating_the_command_clears_what_a_driver_that_died_after_publishing_l
     def left():
         with closing(cli.home.storage.blobs()) as blobs:
             directions = [space for space in blobs.spaces() if space.startswith("directions-")]
-            inputs = [space for space in blobs.spaces() if re.fullmatch("run-[^-]+", space)]
+            snapshots = [space for space in blobs.spaces() if re.fullmatch("run-[^-]+", space)]
+            inputs = blobs.contents(snapshots)[2:]  # The run keeps its snapshot's two lists.
         return directions, inputs, list(ray.folder.glob("graphquilt-*/run-*.scratch"))
 
     (tmp_path / "go").touch()
