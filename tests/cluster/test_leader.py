@@ -320,6 +320,17 @@ def test_a_clean_up_that_fails_is_tried_again_during_the_next_run(ledger, elect,
     assert clean_up.call_count == 2
 
 
+def test_what_a_reader_lets_go_is_cleaned_up_during_the_next_run(ledger, elect, tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "clean_up", clean_up := Mock())
+    duties = leader_duties(ledger, FolderBlobs(tmp_path / "blobs"), elect())
+    duties._driver, passes = Mock(), []
+    for held in ({"run-old"}, {"run-old", "run-new"}, {"run-new"}, {"run-new"}):
+        monkeypatch.setattr(type(ledger.holds), "kept", lambda _, now=held: now)
+        duties._clean_up()
+        passes.append(clean_up.call_count)
+    assert passes == [1, 1, 2, 2]
+
+
 def test_a_scrub_is_put_off_by_the_bytes_that_it_reads_and_not_by_its_waits(ledger, elect, monkeypatch):
     clock, repeat = Mock(monotonic=lambda: 0.0), Mock()
     blobs = Mock(repair=Mock(return_value=[]), copies=2, nodes="ab")

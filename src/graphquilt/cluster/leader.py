@@ -75,6 +75,8 @@ class Leader:
         self._is_upgraded = False
         self._cleaned_up_after: int | None = None
         """How many runs had ended when the last clean-up that succeeded began."""
+        self._held_then: set[str] = set()
+        """The spaces that it had to leave, besides the current run's."""
 
     @property
     def is_idle(self) -> bool:
@@ -212,8 +214,10 @@ class Leader:
         return any(self._ledger.progress(run).waiting_for for run in self._ledger.queue())
 
     def _clean_up(self) -> None:
-        """Apply retention. During a run, this happens once for what the last run left, and if it waits."""
-        if (ended := self._runs_ended) != self._cleaned_up_after or not self._driver or self._is_waiting():
+        """Apply retention. During a run: for what the last run left, if a reader lets go, and if it waits."""
+        ended, held = self._runs_ended, self._ledger.holds.kept()
+        is_due = ended != self._cleaned_up_after or not held.issuperset(self._held_then)
+        if is_due or not self._driver or self._is_waiting():
             fence = self._fleet.term.fence
             keep_runs = self._home.config.keep_runs
             retention.clean_up(
@@ -225,4 +229,6 @@ class Leader:
                 hold_hours=self._home.config.hold_hours,
                 thorough=not self._is_busy(),
             )
+            current = self._ledger.current()
             self._cleaned_up_after = ended
+            self._held_then = held - {current.space} if current else held

@@ -24,14 +24,13 @@ _PARTITION_BYTES: Final = 265
 _SHARD_BYTES: Final = 210
 """These two are the memory of a task, for each edge of its share."""
 _INPUT_BYTES: Final = 4.5
-_KEPT_BYTES: Final = 18.0
-"""A published run, with its search index, its rows' stamps and its saved partitions."""
-_CACHE_BYTES: Final = 14.0
+_KEPT_BYTES: Final = 42.0
+"""A published run of a dated graph, with its queries, its memory, its stamps and its saved partitions."""
+_CACHE_BYTES: Final = 18.0
 _EXCHANGE_BYTES: Final = 33.0
 """The largest exchange, which the page cache should hold."""
-_PEAK_BYTES: Final = 54.0
-_LOW_PEAK_BYTES: Final = 45.0
-"""The most that a continued night has on the disks at once, with its own cache, and with `low_disk`."""
+_SCRATCH_BYTES: Final = 22.0
+"""While a night publishes, which is when its disks are fullest."""
 
 _CONTINUED_SHARE: Final = 0.7
 """Of a fresh night's time, if the cache has nearly all the rows. It was measured on one machine."""
@@ -67,7 +66,7 @@ class Estimate(NamedTuple):
     continued_seconds: float
     memory_gib: float
     disk_gb: float
-    """These two are for one machine. The disk has two inputs, the kept runs, a cache and tonight's peak."""
+    """These two are for one machine. The disk has two inputs, the kept runs, tonight's, two caches and scratch."""
     export_gb: float
     warnings: list[str]
 
@@ -86,12 +85,10 @@ def estimate(nodes: int, edges: int, fleet: Fleet, settings: RunSettings, kept_r
     of_all_shards = max(edges * _SHARD_BYTES, nodes * _SHARD_BYTES_PER_NODE)
     task_gib = max(size * _PARTITION_BYTES / layout.partitions, of_all_shards / layout.shards) / 2**30
     memory_gib = min(fleet.cores, layout.partitions) * (_IDLE_PROCESS_GIB + task_gib)
-    passing = _LOW_PEAK_BYTES if settings.low_disk else _CACHE_BYTES + _PEAK_BYTES
-    kept = _STORED_INPUTS * _INPUT_BYTES + kept_runs * _KEPT_BYTES
+    passing = _SCRATCH_BYTES + (0 if settings.low_disk else 2 * _CACHE_BYTES)
+    kept = _STORED_INPUTS * _INPUT_BYTES + (kept_runs + 1) * _KEPT_BYTES
     copies = min(fleet.copies or default_copies(fleet.machines), fleet.machines)
-    fewest = fewest_copies(copies)
-    extra = (copies - fewest) * (kept + _KEPT_BYTES)  # Of all that passes, only tonight's run has those.
-    disk_gb = size * (fewest * (kept + passing) + extra) / fleet.machines / 1e9
+    disk_gb = size * (copies * kept + fewest_copies(copies) * passing) / fleet.machines / 1e9
 
     warnings = _beyond_the_measured(size, fleet)
     if memory_gib > fleet.memory_gib:
