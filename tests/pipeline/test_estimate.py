@@ -66,12 +66,11 @@ def test_the_cache_saves_time_and_takes_disk():
     assert frugal.disk_gb < usual.disk_gb
 
 
-@pytest.mark.parametrize(("machines", "low_disk", "disk_gb"), [(8, False, 24.7), (40, True, 20.5)])
-def test_it_asks_for_a_little_more_disk_than_continued_nights_took(machines, low_disk, disk_gb):
-    edges = machines * 160_000_000
-    found = estimate(
-        edges // 19, edges, Fleet(machines, 4, 16, 1, copies=2), RunSettings(low_disk=low_disk), 1
-    )
+@pytest.mark.parametrize(("low_disk", "disk_gb"), [(False, 0.829), (True, 0.595)])
+def test_it_asks_for_a_little_more_disk_than_continued_nights_took(low_disk, disk_gb):
+    """By `benchmarks fleet rehearse --edges-each 2e6 --integer-ids`, with `keep_runs = 1`."""
+    edges = 7_921_642
+    found = estimate(edges // 19, edges, Fleet(4, 4, 16, 1), RunSettings(low_disk=low_disk), 1)
     assert disk_gb < found.disk_gb < 1.25 * disk_gb
 
 

@@ -26,11 +26,11 @@ _SHARD_BYTES: Final = 210
 _INPUT_BYTES: Final = 4.5
 _KEPT_BYTES: Final = 42.0
 """A published run of a dated graph, with its queries, its memory, its stamps and its saved partitions."""
-_CACHE_BYTES: Final = 18.0
+_CACHE_BYTES: Final = 20.0
 _EXCHANGE_BYTES: Final = 33.0
 """The largest exchange, which the page cache should hold."""
-_SCRATCH_BYTES: Final = 22.0
-"""While a night publishes, which is when its disks are fullest."""
+_SCRATCH_BYTES: Final = 32.0
+"""While a night publishes, which is when its disks are fullest. Stashes and the kept halo count half."""
 
 _CONTINUED_SHARE: Final = 0.7
 """Of a fresh night's time, if the cache has nearly all the rows. It was measured on one machine."""
@@ -66,7 +66,7 @@ class Estimate(NamedTuple):
     continued_seconds: float
     memory_gib: float
     disk_gb: float
-    """These two are for one machine. The disk has two inputs, the kept runs, tonight's, two caches and scratch."""
+    """These two are for one machine. The disk has two inputs, the runs, two caches and scratch."""
     export_gb: float
     warnings: list[str]
 
