@@ -7,10 +7,12 @@
 Single tasks were replayed from a third night of 44 M rows in 64 partitions, which are as large as those of 88 M. Such a partition has 40,000 nodes, and a halo of 220,000 to 280,000 rows.
 That explained 1.35 µs. We guessed that memory traffic on 32 busy cores was the rest. **It was mostly the temperature,** which only the times of each step at the full 88 M showed: round 2 took three times as long as round 1.
 
-A fresh night of 44 M rows ends at 0.1195, and the next night asks for 0.109. That is just under the tenth at which all nodes are woken, and at 88 M it is evidently just over. Round 2 then trained everyone at the new temperature.
-Its wish was compared with *last night's* temperature again, so the last round could go back to that, and the next night began as this one had. We did not log the wishes at 88 M: this is inferred from the code, and from the steps' times.
+A fresh night of 44 M rows ends at 0.1195, and the next night asks for 0.109. That is just under the tenth at which all nodes were woken, and at 88 M it is evidently just over. We did not log the wishes there.
+The wish is biased: finished vectors lie nearer to their neighbours than those of an early round, for which the formula was tuned. When we forced the change at 44 M, round 2 trained everyone at 0.109, and then asked for 0.118.
+So the last round went back to about last night's temperature, and the next night could begin as this one had. Our first fix, to settle the change on the night after a fresh one, only provoked that.
 
-Now a wish is compared with the temperature of the round that made it. On the night after a fresh one half a tenth is enough, so the change comes then, and not on whichever night the noise tips it over. That night costs about 90 s more.
+Now a graph must ask for a fifth less before it is cooled, and then goes halfway. The temperature changes at most once in a night, so no such cycle can last, however large the bias grows.
+The bias itself remains. A baseline of the finished vectors' wish, kept in the manifest, would end it.
 
 ## The choice
 

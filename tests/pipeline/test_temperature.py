@@ -88,5 +88,6 @@ def test_a_night_that_has_changed_its_temperature_does_not_go_back_to_last_night
         wishes = Proposals(arcs=1, millionths=wish, trained_at=trained_at, thin_arcs=0, probes=[], cosines=[])
         return agreed_temperature(Night(number=5, first_temperature=0.12), wishes)
 
-    assert agreed(120_000, 110_000) == 0.12
-    assert agreed(120_000, 107_000) == agreed(107_000, 111_000) == 0.107
+    assert agreed(120_000, 107_000) == 0.12
+    assert agreed(120_000, 90_000) == agreed(105_000, 119_000) == 0.105
+    assert agreed(120_000, 135_000) == agreed(135_000, 120_000) == 0.135

@@ -174,9 +174,9 @@ WEIGHTS_BETWEEN_CHANGED_NODES = (2, 1.3)
 LEAST_COSINE_OF_A_SHOWN_ROW = 0.97
 LEAST_COSINE_OF_AN_EARLY_ROW = 0.9
 """With less, a row is shown anew. The second holds after the first round. Four bits alone leave 0.994."""
-BEARABLE_CHANGE_OF_TEMPERATURE = 0.1
-"""Quiet nodes would answer a change too slowly. So the temperature stays until the graph asks for one that
-differs by this share, or by half of it after a fresh night. Then every node is woken."""
+BEARABLE_TEMPERATURES = (0.8, 1.1)
+"""As multiples of last night's. Quiet nodes would answer a change too slowly, so beyond these every node is
+woken. A large graph's finished vectors ask for a tenth less than suits it, so it cools only halfway."""
 
 # The frame.
 

@@ -46,9 +46,12 @@ def agreed_temperature(night: Night, proposals: Proposals | None = None) -> floa
         return night.first_temperature
     mean, last = (each / proposals.arcs / _MILLION for each in (proposals.millionths, proposals.trained_at))
     found = temperature.within_limits(mean, thin_share=proposals.thin_arcs / proposals.arcs)
-    # A fresh night's last round leaves a large graph wanting a colder one, which is best settled at once.
-    bearable = tuning.BEARABLE_CHANGE_OF_TEMPERATURE * min(night.number / 2, 1)
-    return last if abs(found / last - 1) < bearable else found
+    if not night.number:
+        return found
+    colder, warmer = tuning.BEARABLE_TEMPERATURES
+    if last != night.first_temperature or colder <= found / last <= warmer:  # It changes once a night.
+        return last
+    return round(max(found, (found + last) / 2), 4)
 
 
 def agreed_trust(proposals: Proposals | None) -> F32:
