@@ -37,7 +37,7 @@ These are ms for one partition, on a machine whose load was twice its cores. The
 
 ## All together
 
-2f57ed43 and this took turns on an idle AMD EPYC of 32 virtual cores, through the command, on nights 3, 4 and 5 of `synth --lake --edges 100e6` with `--window 26d`. **The fix of the temperature came after this run.**
+2f57ed43 and this took turns on an idle AMD EPYC of 32 virtual cores, through the command, on nights 3, 4 and 5 of `synth --lake --edges 100e6` with `--window 26d`. **The fix of the temperature came after this run, and was not timed at this size.**
 
 | CPU s | 2f57ed43 | Now | Aim |
 |---|---|---|---|
@@ -48,7 +48,7 @@ These are ms for one partition, on a machine whose load was twice its cores. The
 | The fresh night's stitch; publishing, once | 305; 79 | 250; 64 | |
 | The night's own recall, on 2,200 edges | .2376, .2338, .2377 | .2312, .2338, .2299 | |
 
-Night 4 is one that woke everyone. So did all three of 2f57ed43, which may be why its recall is higher. e68a9a18 has .2315 on night 3. Turning the memory now counts under `pack`, where it adds about a second.
+Night 4 is one that woke everyone. So did all three of 2f57ed43, which may be why its recall is higher. e68a9a18 has .2315 on night 3. Turning the memory now counts under `pack`, where `read_last_night` has grown by about a second.
 
 ## Quality
 
@@ -57,11 +57,19 @@ The lake has 2 M rows in 8 partitions and a window of 20 days. Its score is the 
 
 | | e68a9a18 | 2f57ed43 | Now |
 |---|---|---|---|
-QUALITY
+| Lake, seed 31: nights 1, 7 and 30 | .1619, .1597, .1606 | | .1602, .1584, .1590 |
+| ... mean of nights 1, 2, 6, 7 and 28 to 30 | .1626 | | .1622 |
+| ... the runs' own recall, mean of all 30 | .2457 | | .2424 |
+| `benchmarks changes` on Gowalla, seeds 0 to 2: takeovers | .461 | .498 | .495 |
+| ... a new market | .0884 | .0881 | .0946 |
+| ... growing accounts | .1007 | .0969 | **.0944** |
+| ... a spoiled partition | .0531 | .0593 | .0564 |
+
+The lake's three named nights are each about 1% lower, and its other four are higher on average. It ran with three epochs in the early rounds, which now have four.
 
 - **A new market wanted less training alone, not more in the stitch.** In tuning it had .073 with eight epochs alone, .084 with four and .093 with two. Its scattered pieces each find a shape of their own, which the stitch must undo.
 - A fourth round gave it as much, from .078 to .091, for a barrier. Starting changed nodes among their neighbours again in round 2 gave .006, and stays. In round 3 as well, it lost .013.
-- **Growing accounts are not won back.** More epochs, more negatives and more rows sent each changed nothing. Waking at a strain of 0.06 gave 1.3% in tuning, so the bar is now 0.075.
+- **Growing accounts are not won back, and are lower still.** More epochs, more negatives, more rows sent, and waking their neighbours in the early rounds each changed nothing. Waking at a strain of 0.06 gave 1.3% in tuning, so the bar is now 0.075.
 
 ## What failed
 
@@ -73,7 +81,7 @@ QUALITY
 
 ## What stands in the way
 
-- **Publishing is products.** The rivals and the judges are 110 M pairs for a partition. Here a pair costs 0.5 ns at best, and that processor has no VNNI. Only fewer questions and judges would halve it, and they are the run's own score and lifts.
+- **Publishing is products.** The rivals and the judges are 110 M pairs for a partition. With VNNI a pair costs 0.5 ns at best, and the EPYC above has none. Only fewer questions and judges would halve it, and they are the run's own score and lifts.
 - **The last round is spread thinly.** Of 250 ms: 32 in softmaxes, 63 in batches and pulls, 45 to gather and unpack the halo, 33 for the queries, 25 to read, 30 to write, and the rest in smoothing, poses and checks.
   An early round trains for 20 ms of its 70. The rest reads the whole memory and graph, and clears a table for the whole halo.
 - **Bytes.** The aim was 35 a row. The two further copies of the vectors, the queries and the memory alone are 52. Every node gets an epoch and is turned, so no row is as it was, and nothing can be shared with last night's run.
