@@ -80,10 +80,10 @@ def take_snapshot(
     assumed: schema.Assumed | None = None,
     earlier: Snapshot | None = None,
     only: Set[tuple[str, str]] | None = None,
-    *,
-    keeps_undated: bool = False,
     erased: Erased | None = None,
     erased_before: str = "",
+    *,
+    keeps_undated: bool = False,
 ) -> Snapshot:
     """Any mistake that shows in a footer or a header raises `BadInputError` before anything is copied.
 

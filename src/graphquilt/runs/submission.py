@@ -413,8 +413,8 @@ class Submitter:
             None,
             earlier,
             only,
-            erased=erased,
-            erased_before=before,
+            erased,
+            before,
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
