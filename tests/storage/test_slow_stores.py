@@ -65,6 +65,10 @@ def test_a_probe_finds_the_store_that_lags(stores: Stores) -> None:
     assert "store2" not in stores.client().probe((), without=["store2"])
 
 
+def test_a_suspect_fails_a_probe_by_its_own_limit_however_slow_the_others_are(stores: Stores) -> None:
+    assert "store2" in stores.client().probe({"store2": 0.0}, without=())
+
+
 def test_nobody_waits_for_a_silent_store_that_has_the_last_sound_copy_of_the_cache(stores: Stores) -> None:
     blobs = stores.client(timing=Timing(late=0.2, patience=FOREVER, disk_patience=FOREVER))
     ref = blobs.put_sections("run" + FOR_NEXT_RUN, [b"arcs"], affinity=0)

@@ -90,6 +90,11 @@ class Dispatcher:
         self._tick_due = now + TICK_SECONDS / 2 + len(self.assignments) / ASSIGNMENTS_PER_SECOND
         for machine in self.machines.look(now):
             self._on_gone(machine, now)
+        if stores := self._health.speeds.review(now):
+            probe = partial(self._fleet.blobs.probe, stores, without=self._health.silent_stores)
+            self._loop.later(
+                probe, lambda found: self._health.speeds.note_probe(stores, found, self._loop.now())
+            )
         self.machines.choose_usable(now)
         passed = min(now - self._ticked, LONGEST_TICK_SECONDS)
         self._ticked = now
@@ -218,8 +223,7 @@ class Dispatcher:
     def _on_success(self, attempt: Attempt, success: TaskSuccess, now: float) -> None:
         assignment = attempt.assignment
         task = assignment.task
-        self._racer.note_pace(attempt, success, now)
-        if self._health.speeds.take_slowed():
+        if self._racer.note_pace(attempt, success, now):
             self.machines.choose_usable(now)
         if attempt.machine not in self._health.doubted and not attempt.is_late:
             self._health.clear(attempt.machine, task.step)

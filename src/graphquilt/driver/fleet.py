@@ -1,5 +1,6 @@
 """All that a driver works with while it leads: the engine's machines, the blobs and the catalog."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -87,7 +88,7 @@ class Fleet:
 
     def begin_night(self, speeds: Mapping[str, float], *, is_resumed: bool) -> None:
         """A link has had all day to go bad, or to be mended. Now that it is idle, one probe can tell."""
-        suspects = [store for store, speed in speeds.items() if speed < SMALLEST_SHARE]
+        suspects = {store: math.inf for store, speed in speeds.items() if speed < SMALLEST_SHARE}
         is_due = suspects or not is_resumed  # It would wait for the machine whose death made us the driver.
         lagging = self.blobs.probe(suspects, without=self.health.silent_stores) if is_due else {}
         self.health.speeds.begin_night(speeds, lagging, time.monotonic())

@@ -61,8 +61,12 @@ class Racer:
         self._paces: deque[float] = deque(maxlen=_PACES_KEPT)
         """For how long the latest tasks that sent much waited for storage, for each byte."""
 
-    def note_pace(self, attempt: Attempt, success: TaskSuccess, now: float) -> None:
-        """At first waits for storage do not count, since one slow machine's store delays the tasks of all."""
+    def note_pace(self, attempt: Attempt, success: TaskSuccess, now: float) -> bool:
+        """Whether some share has shrunk.
+
+        At first a task counts as late only if it is so both with and without its waits for storage. One slow
+        store delays the tasks of all, and a task that mostly waits says little about its processor.
+        """
         task, machine, speeds = attempt.assignment.task, attempt.machine, self._health.speeds
         seconds = success.cost.seconds
         held = max(now - attempt.slot_since, seconds) - min(success.storage_seconds, seconds)
@@ -75,13 +79,18 @@ class Racer:
         # If a duplicate has beaten it, or it is known to be slow, the size of its partition is no excuse.
         is_beaten = attempt.is_loser and attempt.since < attempt.assignment.winner_began
         part = task if is_beaten or speeds.of(machine) < 1 else task.number
-        for_others = max((wait.seconds - wait.usual for wait in success.waits.values()), default=0)
-        whole = Timing(part, seconds - for_others, _quantile(self._seconds[task.step], 0.5))
-        own = Timing(part, held, _quantile(self._slot_seconds[task.step], 0.5))
+        lost = (wait.seconds - wait.usual for store, wait in success.waits.items() if store != machine)
+        timing = Timing(part, seconds - max(lost, default=0), _quantile(self._seconds[task.step], 0.5))
         if attempt.assignment.step_size > 1:
-            speeds.note_task(machine, whole)
-        speeds.note_pace(machine, task.step, own if speeds.of(machine) == 1 else whole, now)
-        speeds.note_waits(machine, task.step, success.waits, now, len(self._machines.fit))
+            speeds.note_task(machine, timing)
+        if speeds.of(machine) == 1:
+            own_ratio = held / (_quantile(self._slot_seconds[task.step], 0.5) or math.inf)
+            timing = timing._replace(seconds=min(held + success.storage_seconds, own_ratio * timing.usual))
+        shrunk = speeds.note_pace(machine, task.step, timing, attempt.since, now)
+        for store, wait in success.waits.items():
+            timing = Timing(task.step, *wait)
+            shrunk |= speeds.note_wait(store, machine, timing, attempt.since, now, len(self._machines.fit))
+        return shrunk
 
     def end_if_endless(self, assignment: Assignment) -> None:
         """A task that loops is never taken for hung, and would block every later run."""
@@ -146,7 +155,7 @@ class Racer:
                 if attempt.slot_since < now:
                     step = assignment.task.step
                     timing = Timing(step, now - attempt.slot_since, _quantile(self._slot_seconds[step], 0.5))
-                    self._health.speeds.note_pace(attempt.machine, step, timing, now)
+                    self._health.speeds.note_pace(attempt.machine, step, timing, attempt.slot_since, now)
                 self._board.cancel(attempt)
                 self._board.send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.

@@ -1,15 +1,16 @@
 """How fast each machine computes and sends, compared with the usual one. Its share of the tasks follows that.
 
 Shares are evened out between nights, by what the whole night has shown, and are kept in the catalog. During a
-night a share only shrinks, and only for a machine that is far slower than was thought. One that is too slow
-to be worth any share is rested, and is then tried with the smallest.
+night a share shrinks only for a machine that has been far slower than was thought for a stretch of time. One
+that is too slow to be worth any share is rested, and is then tried with the smallest. Sound machines have bad
+minutes too, so such a verdict lapses unless the machine's later tasks, or a probe of its store, bear it out.
 """
 
 import bisect
 import logging
 import math
-from collections import Counter, defaultdict, deque
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -25,11 +26,15 @@ NEARLY_USUAL: Final = 0.8
 """A speed above this counts as 1. Likewise a smaller change is ignored, since it would move partitions."""
 FAR_SLOWER: Final = 2.0
 SLOW_SECONDS: Final = 1.0
-"""A machine is far slower if its latest tasks have taken so many times as long, and so much more in all."""
+"""A machine is far slower if its tasks have taken so many times as long, and so much more in all."""
+STILL_SLOWER: Final = 1.5
+STRETCH_SECONDS: Final = 3.0
+"""A machine must be slow for this long. Likewise a witness must have lost this much to a store."""
 WITNESS_SECONDS: Final = 30.0
 WITNESS_SHARE: Final = 1 / 3
-"""A store is slow if this share of the machines has waited for it within so long."""
-_PACES_KEPT: Final = 16
+"""A store is probed if this share of the machines has waited for it within so long. It is slow if it fails
+two probes. A slow disk passes them, so it is also slow if that share has lost much to it, in two steps."""
+_PROBED_AT_ONCE: Final = 2
 
 
 class Timing(NamedTuple):
@@ -53,7 +58,10 @@ class Rests:
 
 
 @dataclass
-class _Sums:
+class _Stretch:
+    """The timings of all the tasks that have begun `since` some time."""
+
+    since: float = -math.inf
     seconds: Counter[object] = field(default_factory=Counter)
     usual: Counter[object] = field(default_factory=Counter)
 
@@ -61,34 +69,59 @@ class _Sums:
         self.seconds.update({timing.part: timing.seconds})
         self.usual.update({timing.part: timing.usual})
 
+    def total(self) -> Wait:
+        return Wait(self.seconds.total(), self.usual.total())
+
     def without_the_worst(self) -> Wait:
         """The worst part does not count, since it may simply be large, as a hub's is."""
         worst = max(self.seconds, key=lambda part: self.seconds[part] - self.usual[part], default=None)
         return Wait(self.seconds.total() - self.seconds[worst], self.usual.total() - self.usual[worst])
 
 
-class _Testimony(NamedTuple):
-    at: float
-    step: str
-    wait: Wait
+def _is_slower(wait: Wait, times: float) -> bool:
+    return wait.seconds > max(wait.usual + SLOW_SECONDS, times * wait.usual)
+
+
+@dataclass
+class _Testimony(_Stretch):
+    """One machine's waits for a store, by step."""
+
+    until: float = -math.inf
+    is_damning: bool = False
+
+    def lost(self) -> float:
+        """It is forgotten once it is under a tenth of the time since the first wait."""
+        return self.seconds.total() - self.usual.total()
 
 
 @dataclass
 class _Record(Rests):
-    tonight: _Sums = field(default_factory=_Sums)
-    latest: deque[Timing] = field(default_factory=lambda: deque(maxlen=_PACES_KEPT))
-    slow_since: str = ""
-    """The step in which it was first found far slower, if it still is."""
+    tonight: _Stretch = field(default_factory=_Stretch)
+    suspected: _Stretch | None = None
+    """From the end of a late task, for as long as the later ones are late on the whole."""
+    suspected_in: str = ""
+    term: _Stretch = field(default_factory=_Stretch)
+    """From the latest verdict, rest or review."""
+    term_seconds: float = 0
     witnesses: dict[str, _Testimony] = field(default_factory=dict)
-    """The first wait for its store that each other machine has lately had, the oldest first."""
+    """The one that has waited last is last."""
+    failed_probe: float = math.inf
+    """The seconds of the quickest of the probes that it has failed in a row."""
     has_slow_store: bool = False
+
+    @property
+    def probe_limit(self) -> float:
+        return self.failed_probe / STILL_SLOWER if self.has_slow_store else math.inf
 
 
 class Speeds:
     def __init__(self) -> None:
         self._speeds: dict[str, float] = {}
-        """Only those that are below 1."""
-        self._slowed: list[str] = []
+        self._usual: dict[str, float] = {}
+        """The speeds to which tonight's verdicts lapse."""
+        self._probes: dict[str, float] = {}
+        """When each store's is due."""
+        self._probed_at = -math.inf
         self._records: defaultdict[str, _Record] = defaultdict(_Record)
 
     def of(self, machine: str) -> float:
@@ -115,18 +148,15 @@ class Speeds:
     def resting(self, now: float) -> list[str]:
         return [machine for machine in self._speeds if self._records[machine].rest_ends > now]
 
-    def take_slowed(self) -> list[str]:
-        """Those whose shares have shrunk since the last call."""
-        slowed, self._slowed = self._slowed, []
-        return slowed
-
     def begin_night(self, remembered: Mapping[str, float], probed: Mapping[str, Wait], now: float) -> None:
         """The `probed` stores have just been slow to take some bytes. The others' rests are over."""
         self._speeds = {machine: speed for machine, speed in remembered.items() if speed >= SMALLEST_SHARE}
         self._records.clear()
+        self._usual, self._probes = {}, {}
         for store, (seconds, usual) in probed.items():
+            self._records[store].failed_probe = seconds
             self._records[store].rests = 10 * (remembered.get(store, 1) < SMALLEST_SHARE)
-            self._slow_down(store, usual / seconds, now, is_its_store=True)
+            self._slow_down(store, usual / seconds, now, now, is_its_store=True)
 
     def end_night(self) -> dict[str, float]:
         """What to remember."""
@@ -141,7 +171,7 @@ class Speeds:
             return speed
         seconds, usual = record.tonight.without_the_worst()
         if seconds < SLOW_SECONDS:
-            return round(speed / NEARLY_USUAL, 2) if record.rests == 0 else SMALLEST_SHARE
+            return round(speed / NEARLY_USUAL, 2) if speed >= SMALLEST_SHARE else SMALLEST_SHARE
         if seconds < usual + SLOW_SECONDS:
             return 1
         measured = max(round(usual / seconds, 2), SMALLEST_SHARE)
@@ -151,50 +181,110 @@ class Speeds:
         """With its waits for storage, which over a whole night tell of the machine's own link."""
         self._records[machine].tonight.add(timing)
 
-    def note_pace(self, machine: str, step: str, timing: Timing, now: float) -> None:
-        """One pause delays all its tasks. So unless it has rested before, it must be slow in two steps."""
+    def note_pace(self, machine: str, step: str, timing: Timing, began: float, now: float) -> bool:
+        """Whether its share has shrunk. One pause delays all tasks under way, so only later ones count."""
         record = self._records[machine]
-        record.latest.append(timing)
         limit = max(FAR_SLOWER, 1 / (NEARLY_USUAL * self.of(machine)))
         is_late = timing.seconds > limit * timing.usual
-        if is_late and record.rests and timing.seconds > timing.usual + SLOW_SECONDS:
-            self._slow_down(machine, timing.usual / timing.seconds, now)
-            return
-        sums = _Sums()
-        for each in record.latest if is_late or record.slow_since else ():
-            sums.add(each)
-        seconds, usual = sums.without_the_worst()
-        if seconds <= max(usual + SLOW_SECONDS, limit * usual):
-            record.slow_since = ""
-        elif not record.slow_since:
-            record.slow_since = step
-        elif is_late and step != record.slow_since:
-            self._slow_down(machine, usual / seconds, now)
+        if machine in self._usual and not record.has_slow_store and began >= record.term.since:
+            record.term.add(timing)
+            if self._speeds[machine] < SMALLEST_SHARE and _is_slower(trial := record.term.total(), limit):
+                return self._slow_down(machine, trial.usual / trial.seconds, began, now)
+        if is_late and not record.suspected:
+            record.suspected, record.suspected_in = _Stretch(now), step
+        if not (stretch := record.suspected) or began < stretch.since:
+            return False
+        stretch.add(timing)
+        seconds, usual = wait = stretch.without_the_worst()
+        if seconds < limit * usual:
+            record.suspected = None
+        is_lasting = step != record.suspected_in and now >= stretch.since + STRETCH_SECONDS
+        is_proven = is_late and is_lasting and _is_slower(wait, limit)
+        return is_proven and self._slow_down(machine, usual / seconds, stretch.since, now)
 
-    def note_waits(self, machine: str, step: str, waits: Mapping[str, Wait], now: float, fleet: int) -> None:
-        """A task on this machine has waited for these stores. There are so many machines in the `fleet`."""
-        for store, wait in waits.items():
-            witnesses = self._records[store].witnesses
-            while witnesses and witnesses[oldest := next(iter(witnesses))].at < now - WITNESS_SECONDS:
-                del witnesses[oldest]
-            witnesses.setdefault(machine, _Testimony(now, step, wait))
-            if len(witnesses) < max(2, WITNESS_SHARE * fleet):
+    def note_wait(
+        self, store: str, witness: str, timing: Timing, began: float, now: float, fleet: int
+    ) -> bool:
+        """Likewise, for a task that has waited for a store. There are so many machines in the `fleet`."""
+        witnesses, enough = self._records[store].witnesses, max(2, WITNESS_SHARE * fleet)
+        if (testimony := witnesses.get(witness)) and began < testimony.until:
+            return False
+        while witnesses and witnesses[oldest := next(iter(witnesses))].until < began - WITNESS_SECONDS:
+            del witnesses[oldest]
+        testimony = witnesses.pop(witness, None)
+        if not testimony or testimony.lost() * WITNESS_SECONDS < (began - testimony.since) * STRETCH_SECONDS:
+            testimony = _Testimony(now)
+        witnesses[witness], testimony.until = testimony, now
+        testimony.add(timing)
+        is_repeated = _is_slower(testimony.without_the_worst(), 1)
+        testimony.is_damning = is_repeated and testimony.lost() > STRETCH_SECONDS
+        if len(witnesses) >= enough:
+            self._probes.setdefault(store, now)
+        if not testimony.is_damning or sum(each.is_damning for each in witnesses.values()) < enough:
+            return False
+        seconds, usual = map(sum, zip(*(each.total() for each in witnesses.values()), strict=True))
+        return self._slow_down(store, usual / seconds, testimony.since, now, is_its_store=True)
+
+    def review(self, now: float) -> dict[str, float]:
+        """Judges anew the machines whose terms are over. Returns the stores to probe, with their limits."""
+        for machine, usual_speed in list(self._usual.items()):
+            record = self._records[machine]
+            if record.has_slow_store or now < record.term.since + record.term_seconds:
                 continue
-            seconds, usual = map(sum, zip(*(each.wait for each in witnesses.values()), strict=True))
-            if seconds > usual + SLOW_SECONDS and any(each.step != step for each in witnesses.values()):
-                self._slow_down(store, usual / seconds, now, is_its_store=True)
+            seconds, usual = wait = record.term.without_the_worst()
+            record.term = _Stretch(now)
+            if not _is_slower(wait, STILL_SLOWER / usual_speed):
+                self._lapse(machine)
+            elif NEARLY_USUAL * usual / seconds > self.of(machine):
+                self._speeds[machine] = round(usual / seconds, 2)
+        if now < self._probed_at + SLOW_SECONDS:
+            return {}
+        due = sorted((at, store) for store, at in self._probes.items() if at <= now)
+        if stores := [store for _, store in due[:_PROBED_AT_ONCE]]:
+            self._probed_at = now
+            self._probes |= dict.fromkeys(stores, now + FIRST_REST_SECONDS)
+        return {store: self._records[store].probe_limit for store in stores}
 
-    def _slow_down(self, machine: str, speed: float, now: float, *, is_its_store: bool = False) -> None:
+    def note_probe(self, stores: Collection[str], lagging: Mapping[str, Wait], now: float) -> None:
+        for store in stores:
+            record, wait = self._records[store], lagging.get(store)
+            if not wait:
+                self._probes.pop(store, None)
+                if record.has_slow_store:
+                    self._lapse(store)
+            elif record.has_slow_store:
+                if self._speeds[store] < SMALLEST_SHARE:
+                    record.rest_ends = max(record.rest_ends, now + FIRST_REST_SECONDS + STRETCH_SECONDS)
+            elif record.failed_probe < math.inf:
+                self._slow_down(store, wait.usual / wait.seconds, now, now, is_its_store=True)
+            else:
+                self._probes[store] = now + SLOW_SECONDS
+            record.failed_probe = min(record.failed_probe, wait.seconds) if wait else math.inf
+
+    def _lapse(self, machine: str) -> None:
+        log.info("a machine is no longer slow", extra={"machine": machine})
+        self._speeds[machine] = self._usual.pop(machine)
+        record = self._records[machine]
+        record.rest_ends, record.has_slow_store = -math.inf, False
+
+    def _slow_down(
+        self, machine: str, speed: float, since: float, now: float, *, is_its_store: bool = False
+    ) -> bool:
+        """The term is at least as long as the proof took, and doubles with each verdict."""
         record = self._records[machine]
         speed = max(round(speed, 2), 0.01)
-        record.witnesses.clear()
-        record.latest.clear()
-        record.slow_since = ""
+        record.witnesses, record.suspected = {}, None
         if speed >= self.of(machine) or record.rest_ends > now:
-            return
-        log.warning("a machine is slow", extra={"machine": machine, "speed": speed})
+            return False
+        log.warning("a machine is slow", extra={"machine": machine, "speed": speed, "store": is_its_store})
+        self._usual.setdefault(machine, self.of(machine))
         self._speeds[machine] = speed
-        self._slowed.append(machine)
         record.has_slow_store = is_its_store
         if speed < SMALLEST_SHARE:
             record.rest(now)
+        record.term = _Stretch(max(now, record.rest_ends))
+        least = 2 * STRETCH_SECONDS if is_its_store else FIRST_REST_SECONDS
+        record.term_seconds = max(least, now - since, min(2 * record.term_seconds, LONGEST_REST_SECONDS))
+        if is_its_store:
+            self._probes[machine] = now + record.term_seconds
+        return True

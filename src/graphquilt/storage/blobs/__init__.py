@@ -135,8 +135,8 @@ class Blobs(Protocol):
         """By store, the answers since the last call that were far slower than the others'."""
         return {}
 
-    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
-        """Time these stores and a few others, and return those that are far slower than most."""
+    def probe(self, suspects: Mapping[str, float], without: Collection[str]) -> dict[str, Wait]:
+        """Time these stores and a few others, and return those far slower than most, or than their limits."""
         return {}
 
     def leaving(self, workers: Collection[str]) -> set[str]:

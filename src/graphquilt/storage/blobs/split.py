@@ -130,7 +130,7 @@ class SplitBlobs(Blobs):
     def shares_of(self, space: str, speeds: Mapping[str, float]) -> Shares:
         return self._scratch.shares_of(space, speeds)
 
-    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
+    def probe(self, suspects: Mapping[str, float], without: Collection[str]) -> dict[str, Wait]:
         return self._scratch.probe(suspects, without)
 
     def leaving(self, workers: Collection[str]) -> set[str]:

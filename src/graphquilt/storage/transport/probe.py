@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Final
 
 from graphquilt.storage.laggards import Wait, lagging
@@ -17,15 +17,20 @@ _AT_ONCE: Final = 4
 _SECONDS: Final = 1.0
 
 
-def probe(stores: StoreConnections, nodes: set[str], suspects: Collection[str]) -> dict[str, Wait]:
-    """Those of the nodes that lag. Unless it is one of the `suspects`, a node must do so twice."""
+def probe(stores: StoreConnections, nodes: set[str], suspects: Mapping[str, float]) -> dict[str, Wait]:
+    """Those of the nodes that lag. Unless it is one of the `suspects`, a node must do so twice.
+
+    Busy stores hide a slow one. So a suspect also lags if it takes more than the seconds given for it.
+    """
     chosen = sorted(nodes, key=lambda node: (node not in suspects, random.random()))[:_STORES]
     seconds = _time(stores, chosen) if len(chosen) > 2 else {}
     for node, again in _time(stores, lagging(seconds, {}).keys() - suspects).items():
         seconds[node] = min(seconds[node], again)
     found = lagging(seconds, {})
     # If many are slow, they are probably only far from us.
-    return found if len(found) <= max(1, len(chosen) / 4) else {}
+    found = found if len(found) <= max(1, len(chosen) / 4) else {}
+    over = (node for node in suspects if seconds.get(node, 0) > suspects[node])
+    return {node: Wait(seconds[node], suspects[node]) for node in over} | found
 
 
 def _time(stores: StoreConnections, nodes: Collection[str]) -> dict[str, float]:

@@ -367,7 +367,7 @@ class ReplicatedBlobs(Blobs):
     def shares_of(self, space: str, speeds: Mapping[str, float]) -> Shares:
         return self._ring.shares(space, speeds)
 
-    def probe(self, suspects: Collection[str], without: Collection[str]) -> dict[str, Wait]:
+    def probe(self, suspects: Mapping[str, float], without: Collection[str]) -> dict[str, Wait]:
         nodes = set(self._ring.everyone).difference(without, self._stores.silent())
         return probe(self._stores, nodes, suspects)
 
