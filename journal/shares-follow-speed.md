@@ -66,9 +66,30 @@ That second night showed two faults. **Their fixes were not timed.**
 - The slowest machine, being idle, was given a `parse` that had no home, and took 50 s over it. It now counts as having as many tasks as it would be late by.
 - Two sound machines got half the others' tasks, probably for holding the few large outputs that everyone read. A store that sends over twice the usual bytes of a reading no longer counts as lagging.
 
+## False alarms on real machines
+
+On 8 equal machines of 2 cores, a calm fresh night called six slow within four minutes, at speeds from 0.03 to 0.48. Nothing undid a verdict before the morning, so the others' disks took 14 GB against 7.
+Over the whole trace their speeds were 0.83 to 1.08, and one had 0.68.
+
+| Cause | The rule now |
+|---|---|
+| **Sound machines have bad minutes.** One really took twice as long for the first three minutes, and another for 15 s. A verdict on them was right, and then stale | A verdict has a term, of 30 s or as long as its proof took, which doubles when it is repeated. It lapses unless all the term's tasks were 1.5 times as slow. A store's lapses when it passes a probe, first after 6 s |
+| A pace left out the waits for storage, which were 50 to 95% of a task. So 0.4 s against 0.14 made a machine three times slower, when its tasks took 0.85 s against 0.55 | A task is as late as the lesser of its two ratios, with and without those waits |
+| The latest 16 tasks can be a second's worth, and a pause stayed among them | A late task only raises a suspicion. All the tasks that begin after it must be late on the whole, for 3 s and into another step |
+| A store was convicted once a third of the machines had each waited for it once, for 0.15 s or more, and any one of them in another step. Steps overlap, so one hiccup could do it. Its speed was that of those answers alone | That now only calls for a probe, which it must fail twice, a second apart. Without a probe, each of that third must have lost over 3 s and a tenth of its time, in two steps, and in tasks that did not overlap |
+
+Replaying the trace's tasks through the old rules gave four verdicts, two of them at the very seconds of the real ones. The new rules give none, and remember only the 0.68.
+**The trace has no waits,** so the five verdicts under 0.25 could not be replayed. That they were the stores' is inferred: no replayed pace came near them. `tests/driver/test_speeds.py` has such hiccups, made up.
+
+- **Adding the prompt answers to a store's wait** was dropped on paper. Sixty answers of 10 ms and two hiccups of a second still give a speed of 0.23.
+- **Reporting only a store that lags in two of four answers** was built and dropped. A reader shuns a store for 15 s after the first, so a link that had really gone slow would be found that much later.
+- **Probes alone** would miss a slow disk, since the bytes are thrown away. Such a store passes, and is convicted again for twice as long each time.
+- Busy stores could hide a slow link from a probe in mid-night. So a convicted store must also beat its own failed probe by a third.
+
 ## What stands in the way
 
-- On 192 real machines the last tenth of a step was a fifth of the night, and a slower core explained under a tenth of that. Serving the others took their cores more often. Shares have not run on real machines.
-- A link that goes slow in mid-night costs about 14 s, because a put turns elsewhere only after 2 s and is no evidence against its store.
+- On 192 real machines the last tenth of a step was a fifth of the night, and a slower core explained under a tenth of that. Serving the others took their cores more often.
+- A reader still shuns a store for 15 s after one hiccup of a second.
+- A link that goes slow in mid-night cost about 14 s before it was probed, because a put turns elsewhere only after 2 s and is no evidence against its store.
 - Machines that are faster than the usual get more only by taking waiting tasks.
 - The client that stores the snapshot, and exports and tables, know no speeds.
