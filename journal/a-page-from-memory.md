@@ -47,3 +47,6 @@ Each task of an export or a table carries the erasures since its night, at 22 by
 The scan now passes over a masked row before it multiplies, so among 100,000 products a lone request in one aisle of 200 takes 1.2 ms, and one without a condition 2.6.
 At first only requests with the same condition shared a call, so hardly any did, and a worker gave 332 answers a CPU second. Sharing their lookups made that 523. They still cannot share a scan, which is why plain requests reach 1,150.
 Attributes go to the workers beside the editions, or each step would copy them again.
+
+The aim for p99 was 20 ms at half of full load. We saw 89 to 109 on an overloaded machine, even for lookups, and have no figure from an idle one.
+Half of full load keeps a worker about four fifths busy, since small batches cost more for each request, so the aim may need a cheaper lone request too.
