@@ -21,7 +21,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from itertools import pairwise
 from pathlib import Path
 
@@ -72,10 +72,12 @@ class Night:
         command = [*GRAPHQUILT, "run", self._lake, "--home", self._home.path, "--run-id", self._id]
         with self._undo, subprocess.Popen([*command, "--no-promote"], stdout=sys.stderr) as run:
             give_up = time.time() + PATIENCE_SECONDS
-            while run.poll() is None and time.time() < give_up:
-                next(trouble, None)
-                time.sleep(LOOK_SECONDS)
-            run.kill()
+            try:
+                while run.poll() is None and time.time() < give_up:
+                    next(trouble, None)
+                    time.sleep(LOOK_SECONDS)
+            finally:
+                run.kill()
             ended = time.time()
         if run.returncode or self._struck < count:
             sys.exit(f"{scene}: the night exited {run.returncode}, after {self._struck} of {count} faults")
@@ -161,6 +163,8 @@ def main() -> None:
         settings = f"keep_runs = 1\n[run]\npartitions = {partitions}\ntask_memory_gib = {memory}\n"
         (home.path / "graphquilt.toml").write_text(settings)
         create_cluster(home, describe(options.workers))
+    rows = []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The nodes would outlive us.
     try:
         local.up(home)
         if not usual.exists():
@@ -170,11 +174,11 @@ def main() -> None:
             graphquilt("run", lake, "--home", home.path)
             graphquilt(*synth, "--night", 1)
             usual.write_text(str(Night(home, lake, 0).measure("calm")["attempts"]))
-        rows = [Night(home, lake, int(usual.read_text())).measure(scene) for scene in options.scenes]
+        for scene in options.scenes:
+            rows.append(Night(home, lake, int(usual.read_text())).measure(scene))
     finally:
-        with suppress(OSError):
-            local.down(home)
-    if rows:
-        print_table(rows)
+        if rows:
+            print_table(rows)
+        local.down(home)
     if len({row["digest"] for row in rows}) > 1:
         sys.exit("the nights gave different vectors")

@@ -47,9 +47,26 @@ A silent machine costs 1.1 to 1.4 s, of which about 0.5 is its absence for half 
 
 The changes were not timed one by one. The pings decide the third and fifth rows, and the sentry with the warm workers the last two.
 
+## Lost workers, and new ones
+
+Tasks over a calm night's, on Dask, once each and on a busy machine. Every digest was the calm one.
+
+| Lost | A fresh night: `reclaim.py` | The second of a lake: `spot --continued --workers 8 --edges 2e6` | The limit |
+|---|---|---|---|
+| A quarter | 1.02 late, 1.01 in the stitch | 1.19 in `collect`, 1.01 in the stitch, 0.99 late | 1.2 |
+| A quarter, with notice | 1.00 late and in the stitch | 0.99 in the stitch | 1.05 |
+| All | 1.06 late, 1.08 in the stitch | 1.17 in the stitch, 1.06 late | 1.3 |
+
+The fresh night's late losses are of 2f57ed43, and those in its stitch of f61ecf16. The lake's are of shortly before 4c705689.
+
+On Dask, new workers cost nothing more, 29 CPU seconds against 32, since every night there begins with empty disks. On a cluster of our own, a night of 1.8 M edges whose workers had all lost their cache took 23 CPU seconds against 20 and 21.
+
 ## What stands in the way
+
+- **Five crashes on 32 workers were not measured.** `crashes --workers 32 --edges-each 4e5 silent:5 calm kill:5` passed its limit of 110 s with and without the pings, and printed nothing. Its nodes outlived it, which spoilt the repeats. It now prints what it has, and ends them.
+  It may merely need longer. But by the code, scratch whose two holders are both silent is awaited for 15 s by its reader, and as long again by the driver's audit, before it is made again. Five silent machines may well meet that.
 
 - Half a second is two ticks to grow suspicious and three for the ping. One lost packet takes 0.2 s, so it cannot be much shorter.
 - A silent leader takes 2.7 s to be sure of. A killed one that also led etcd waits for etcd's election.
 - A machine that returns wins or loses its races like any other, and the winner then waits up to 5 s for the loser.
-- In a fleet of over 32, a second ping confirms each miss. How often crowded links raise a false alarm has not been measured. The leader logs each alarm.
+- In a fleet of over 32, a second ping confirms each miss. The leader logs each alarm. Three nights without a fault raised none, on 32 cores with a load of 76. Crowded links have not been tried.
