@@ -57,15 +57,15 @@ The lake has 2 M rows in 8 partitions and a window of 20 days. Its score is the 
 
 | | e68a9a18 | 2f57ed43 | Now |
 |---|---|---|---|
-| Lake, seed 31: nights 1, 7 and 30 | .1619, .1597, .1606 | | .1602, .1584, .1590 |
-| ... mean of nights 1, 2, 6, 7 and 28 to 30 | .1626 | | .1622 |
-| ... the runs' own recall, mean of all 30 | .2457 | | .2424 |
+| Lake, seed 31: nights 1, 7 and 30 | .1619, .1597, .1606 | | .1613, .1577, .1598 |
+| ... mean of nights 1, 2, 6, 7 and 28 to 30 | .1626 | | .1624 |
+| ... the runs' own recall, mean of all 30 | .2457 | | .2421 |
 | `benchmarks changes` on Gowalla, seeds 0 to 2: takeovers | .461 | .498 | .495 |
 | ... a new market | .0884 | .0881 | .0946 |
 | ... growing accounts | .1007 | .0969 | **.0944** |
 | ... a spoiled partition | .0531 | .0593 | .0564 |
 
-The lake's three named nights are each about 1% lower, and its other four are higher on average. It ran with three epochs in the early rounds, which now have four.
+The lake's seventh night is 1.3% lower, and the mean 0.1%. The runs' own recall, of every relation, is 1.5% lower. This is one seed, before the last change to the temperature's rule.
 
 - **A new market wanted less training alone, not more in the stitch.** In tuning it had .073 with eight epochs alone, .084 with four and .093 with two. Its scattered pieces each find a shape of their own, which the stitch must undo.
 - A fourth round gave it as much, from .078 to .091, for a barrier. Starting changed nodes among their neighbours again in round 2 gave .006, and stays. In round 3 as well, it lost .013.
