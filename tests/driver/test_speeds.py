@@ -102,3 +102,12 @@ def test_one_pause_and_a_few_short_late_tasks_do_not_make_a_machine_slow():
     for part in range(8):
         speeds.note_pace("d", f"y{part}", Timing(part, 0.03, 0.01), 5 + part, 6 + part)
     assert speeds.of("d") == 1
+
+
+def test_failed_probes_do_not_raise_the_bar_for_the_next():
+    speeds, limits = Speeds(), []
+    speeds.begin_night({}, {"d": Wait(0.6, 0.02)}, 0)
+    for now, seconds in [(10, 0.5), (50, 0.41), (90, 0.41)]:
+        limits.append(speeds.review(now)["d"])
+        speeds.note_probe(["d"], {"d": Wait(seconds, 0.4)}, now)
+    assert limits == pytest.approx([0.4] * 3)

@@ -61,8 +61,8 @@ def test_a_store_is_quiet_only_if_others_answer(stores: Stores) -> None:
 
 def test_a_probe_finds_the_store_that_lags(stores: Stores) -> None:
     stores.nodes[2].pause()
-    assert "store2" in stores.client().probe((), without=())
-    assert "store2" not in stores.client().probe((), without=["store2"])
+    assert "store2" in stores.client().probe({}, without=())
+    assert "store2" not in stores.client().probe({}, without=["store2"])
 
 
 def test_a_suspect_fails_a_probe_by_its_own_limit_however_slow_the_others_are(stores: Stores) -> None:

@@ -14,7 +14,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
-from graphquilt.storage.laggards import Wait
+from graphquilt.storage.laggards import NOTICED_SECONDS, Wait
 
 log = logging.getLogger(__name__)
 
@@ -106,12 +106,13 @@ class _Record(Rests):
     witnesses: dict[str, _Testimony] = field(default_factory=dict)
     """The one that has waited last is last."""
     failed_probe: float = math.inf
-    """The seconds of the quickest of the probes that it has failed in a row."""
+    """The seconds of the first of the probes that it has failed in a row."""
     has_slow_store: bool = False
 
     @property
     def probe_limit(self) -> float:
-        return self.failed_probe / STILL_SLOWER if self.has_slow_store else math.inf
+        limit = min(max(self.failed_probe / STILL_SLOWER, NOTICED_SECONDS), SLOW_SECONDS)
+        return limit if self.has_slow_store else math.inf
 
 
 class Speeds:
@@ -250,6 +251,7 @@ class Speeds:
             record, wait = self._records[store], lagging.get(store)
             if not wait:
                 self._probes.pop(store, None)
+                record.failed_probe = math.inf
                 if record.has_slow_store:
                     self._lapse(store)
             elif record.has_slow_store:
@@ -258,8 +260,7 @@ class Speeds:
             elif record.failed_probe < math.inf:
                 self._slow_down(store, wait.usual / wait.seconds, now, now, is_its_store=True)
             else:
-                self._probes[store] = now + SLOW_SECONDS
-            record.failed_probe = min(record.failed_probe, wait.seconds) if wait else math.inf
+                self._probes[store], record.failed_probe = now + SLOW_SECONDS, wait.seconds
 
     def _lapse(self, machine: str) -> None:
         log.info("a machine is no longer slow", extra={"machine": machine})

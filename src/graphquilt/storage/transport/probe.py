@@ -1,11 +1,13 @@
 """Times a few idle stores, by sending them bytes that they throw away."""
 
+import math
 import random
+import statistics
 import time
 from collections.abc import Collection, Mapping
 from typing import Final
 
-from graphquilt.storage.laggards import Wait, lagging
+from graphquilt.storage.laggards import NOTICED_SECONDS, Wait, lagging
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import RequestGroup, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
@@ -20,7 +22,7 @@ _SECONDS: Final = 1.0
 def probe(stores: StoreConnections, nodes: set[str], suspects: Mapping[str, float]) -> dict[str, Wait]:
     """Those of the nodes that lag. Unless it is one of the `suspects`, a node must do so twice.
 
-    Busy stores hide a slow one. So a suspect also lags if it takes more than the seconds given for it.
+    Busy stores hide a slow one. So a suspect with a limit must keep it, and be about as quick as the rest.
     """
     chosen = sorted(nodes, key=lambda node: (node not in suspects, random.random()))[:_STORES]
     seconds = _time(stores, chosen) if len(chosen) > 2 else {}
@@ -29,8 +31,10 @@ def probe(stores: StoreConnections, nodes: set[str], suspects: Mapping[str, floa
     found = lagging(seconds, {})
     # If many are slow, they are probably only far from us.
     found = found if len(found) <= max(1, len(chosen) / 4) else {}
-    over = (node for node in suspects if seconds.get(node, 0) > suspects[node])
-    return {node: Wait(seconds[node], suspects[node]) for node in over} | found
+    usual = statistics.median_low(seconds.values() or [0])
+    limits = {node: min(most, usual + NOTICED_SECONDS) for node, most in suspects.items() if most < math.inf}
+    over = {node: Wait(seconds[node], most) for node, most in limits.items() if seconds.get(node, 0) > most}
+    return over | found
 
 
 def _time(stores: StoreConnections, nodes: Collection[str]) -> dict[str, float]:
