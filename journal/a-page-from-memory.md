@@ -48,5 +48,5 @@ The scan now passes over a masked row before it multiplies, so among 100,000 pro
 At first only requests with the same condition shared a call, so hardly any did, and a worker gave 332 answers a CPU second. Sharing their lookups made that 523. They still cannot share a scan, which is why plain requests reach 1,150.
 Attributes go to the workers beside the editions, or each step would copy them again.
 
-The aim for p99 was 20 ms at half of full load. We saw 89 to 109 on an overloaded machine, even for lookups, and have no figure from an idle one.
-Half of full load keeps a worker about four fifths busy, since small batches cost more for each request, so the aim may need a cheaper lone request too.
+The aim for p99 was 20 ms at half of full load. We saw 89 to 109 on an overloaded machine, even for lookups. One run of plain recommendations on an idle one gave 49, and 80 with faults, so the aim is missed. Five other runs there were cut off by our own time limit.
+Half of full load kept that worker wholly busy, at 448 answers a CPU second, since small batches cost more for each request. What stands in the way is the 2.6 ms of a lone request.
