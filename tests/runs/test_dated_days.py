@@ -505,3 +505,14 @@ def test_the_first_night_after_0_5_is_checked_by_its_sample(shop, tmp_path, rows
     assert Release("0.5", tmp_path).command(shop.home, "run", tmp_path / "edges.parquet")[0] == 0
     assert "has lost 100% of its rows" in shop.night(log([0, rows, 0] + [rows] * 8))
     assert not shop.night(log([0] + [rows] * 10))
+
+
+def test_a_thin_day_that_an_erasure_empties_hides_no_other_days_loss(shop, tmp_path):
+    days = [edges(*purchases(day, 1000)) for day in range(12)]
+    guests = 1000 + np.arange(20).repeat(3)
+    days[5] = edges(guests, np.arange(60), np.full(60, 5.5))
+    assert not shop.night(joined(*days[:11]))
+    (ids := tmp_path / "ids.txt").write_text("".join(f"{each}\n" for each in set(days[5]["src"].to_pylist())))
+    command(shop.home, "erase", days[5]["src_type"][0].as_py(), "--ids", ids)
+    assert "has lost 70% of its rows" in shop.night(joined(*days[:3], days[3][:300], *days[4:]))
+    assert not shop.night(joined(*days))

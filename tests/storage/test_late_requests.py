@@ -282,8 +282,9 @@ def test_two_late_deletions_do_no_harm_to_a_restored_catalog(s3_url):
     for name, data in objects.items():
         backup.put(name, data)
     assert CliRunner().invoke(app, ["restore", backup.url, "--is-whole", "--home", home.url]).exit_code == 0
+    [noted] = Home(home.url).catalog().scan("erased-backups/")
     for late in (["delete"], ["create", "delete"]):
         for _, (method, *arguments) in writes:
             if method in late:
                 getattr(home, method)(*arguments)
-        assert Home(home.url).catalog().scan("").keys() == keys | {"identity"}
+        assert Home(home.url).catalog().scan("").keys() == keys | {"identity", noted}

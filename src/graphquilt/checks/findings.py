@@ -128,13 +128,6 @@ class Overlap(Frozen):
     common: CommonDays | None = None
     """This is None if the runs have no day in common."""
 
-    def without_losses_of(self, rows: int) -> "Overlap":
-        """Of at most so many rows."""
-        losses = {name: getattr(self, name) for name in ("lost", "emptied", "changed")}
-        return self.model_copy(
-            update={name: None for name, loss in losses.items() if loss and 0 < loss.rows <= rows}
-        )
-
     @property
     def gravity(self) -> float:
         """The largest share of any loss or repeat."""

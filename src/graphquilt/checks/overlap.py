@@ -44,6 +44,8 @@ _MOST_TYPES: Final = 8
 _RECENT_DAYS: Final = 28
 _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
+_SAMPLED_PER_ERASED: Final = 2
+"""A sample may make the loss of erased rows look so much larger."""
 _FEWEST_ROWS: Final = 10
 """Of the days that have lost over half, one that has lost more rows than this comes first."""
 _FEWEST_PAIRS: Final = 20
@@ -112,8 +114,17 @@ class Comparison(NamedTuple):
     """Both are as in `Scope`."""
 
 
-def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str) -> Comparison | None:
-    """A row that was believed may be a stray tonight. It is still there, so all of tonight's are searched."""
+def compare(
+    tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str, erased: int
+) -> Comparison | None:
+    """A row that was believed may be a stray tonight. It is still there, so all of tonight's are searched.
+
+    A loss that the newly `erased` rows could explain is set aside first, so that it hides no other.
+    """
+
+    def is_unexplained(loss: LostRows | LostDay) -> bool:
+        return not 0 < loss.rows <= _SAMPLED_PER_ERASED * erased
+
     before = before.believed()
     if not (feeds := before.feeds_among(all_feeds, before=True)):
         return None
@@ -147,9 +158,9 @@ def compare(tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str)
             moves |= dict.fromkeys(feed.tables, stated if losses.front > front else moved)
         is_its = np.isin(before.counts.tables, feed.tables_before)
         is_expired[is_its] = losses.have_expired(before.counts.where(is_its))
-        newest += losses.lost_newest()
-        emptied += losses.emptied_days()
-        changed += losses.changed_days()
+        newest += filter(is_unexplained, losses.lost_newest())
+        emptied += filter(is_unexplained, losses.emptied_days())
+        changed += filter(is_unexplained, losses.changed_days())
         repeated += repeated_days(feed.title, then.pairs, now.pairs)
         doubled += doubled_days(feed.title, then.rows, now.rows)
         if losses.is_retimed():

@@ -30,8 +30,6 @@ _MOVED_PER_DRIFT: Final = 0.25
 """The share of a type's settled nodes that may move far, for each unit of `max_drift`."""
 _LEAST_COMPARABLE: Final = 0.75
 """With a smaller share of last night's edges, tonight's no longer show how many imprints match by chance."""
-_SAMPLED_PER_ERASED: Final = 2
-"""A sample may make the loss of erased rows look so much larger."""
 _SAME_END_SECONDS: Final = 3600
 """A night that is corrected may lose its last few edges."""
 
@@ -236,7 +234,6 @@ def _dated_rows(tonight: Census, before: Census, limits: CheckSettings) -> Itera
         declared = _declared_turnover(relation, limits)
         may_go = (limits.max_shrink if declared is None else declared) == 1
         if overlap := tonight.overlaps.get(short_name(relation)):
-            overlap = overlap.without_losses_of(_SAMPLED_PER_ERASED * _erased(tonight, relation))
             yield from reasons(overlap, _quoted(relation), declared, limits)
         elif not may_go and (behind := _behind(tonight, before, short_name(relation))):
             yield f"a table's newest edge of relation {_quoted(relation)} is older than before, by {behind}"

@@ -85,7 +85,8 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
         ours, theirs = tonight.of_relation(name), last.of_relation(name) if last else None
         if log := log_of(ours, theirs, feeds):
             logs[short_name(name)] = log
-        if theirs and (found := compare(ours, theirs, feeds, name)):
+        erased = sum(table.erased.get(name, 0) for table in labels.tables)
+        if theirs and (found := compare(ours, theirs, feeds, name, erased)):
             overlaps[short_name(name)] = _with_short_types(found.overlap)
             if found.fronts:
                 fronts[name], moves[name] = found.fronts, found.moves
