@@ -84,7 +84,17 @@ Replaying the trace's tasks through the old rules gave four verdicts, two of the
 - **Adding the prompt answers to a store's wait** was dropped on paper. Sixty answers of 10 ms and two hiccups of a second still give a speed of 0.23.
 - **Reporting only a store that lags in two of four answers** was built and dropped. A reader shuns a store for 15 s after the first, so a link that had really gone slow would be found that much later.
 - **Probes alone** would miss a slow disk, since the bytes are thrown away. Such a store passes, and is convicted again for twice as long each time.
-- Busy stores could hide a slow link from a probe in mid-night. So a convicted store must also beat its own failed probe by a third.
+- Busy stores could hide a slow link from a probe in mid-night. So a convicted store must also beat its own failed probe by a third, and come within 0.15 s of the others.
+  Without the second condition, a link that was still slow passed its first probe.
+
+Six machines then ran a fresh night of 8 M edges, with one link at 20 Mbit/s and the others free. These are single runs, at a load of five to six times the cores, so **the target of 1.15 was not measured again.**
+
+| The link was slow | Old rules | New rules |
+|---|---|---|
+| All night, side by side | 316 s. Found after 74 s. Three sound machines were called slow too | 293 s. Found after 69 s, and no other. It was wrongly cleared once, for 8 s |
+| For a minute in mid-night | Not run | Found after 4 s, and cleared 10 s after it was mended |
+
+At that load the probe at the night's start missed the link, under both rules.
 
 ## What stands in the way
 
