@@ -19,11 +19,11 @@ def market():
     return log(size=20_000)[:2]
 
 
-def week(first):
-    """On day 0, five times the usual traffic goes to a few offers."""
+def week(first, times=5, on_offers=0.5):
+    """Day 0 has so many times the usual traffic, and a share of it goes to a few offers."""
     events = log(days=9, size=27_000)
-    peak = log(days=1, size=15_000, seed=1)
-    peak[1, ::2] %= 10
+    peak = log(days=1, size=3000 * times, seed=1)
+    peak[1, np.arange(peak.shape[1]) * on_offers % 1 < on_offers] %= 10
     events = np.hstack([peak, events[:, events[2] > 0]])
     return events[:, (first <= events[2]) & (events[2] < first + 7)]
 
@@ -54,7 +54,7 @@ def test_what_joins_the_graph_hides_no_wreck(tmp_path, newcomer):
 
 
 def test_a_peak_day_that_leaves_a_window_holds_nothing(tmp_path):
-    assert not verdict(tmp_path, [dated(week(0))], [dated(week(1))])
+    assert not verdict(tmp_path, [dated(week(0, times=10, on_offers=0.75))], [dated(week(1))])
 
 
 def test_a_peak_day_that_leaves_a_window_hides_no_wreck(tmp_path):
