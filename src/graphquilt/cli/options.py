@@ -84,7 +84,7 @@ def input_flags(*only: str, but: Collection[str] = ()) -> Callable[[Command], Co
 
 def input_settings(
     configured: InputSettings,
-    column: Sequence[str] | None,
+    column: Sequence[str] | None = None,
     default: Sequence[str] | None = None,
     **flags: object,
 ) -> InputSettings:
