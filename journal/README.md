@@ -99,6 +99,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [Starting a run again under another plan](replanning.md) | What happens when the layout does not suit the graph |
 | [The cache](the-cache.md) | How a night reads only new files, with the same bits; a faster `parse`; long ids and huge row groups |
 | [A night's ledger](a-nights-ledger.md) | The bytes and the disk of each kind of output; what is fetched once for a machine; why the twins went |
+| [What gives way on full disks](what-gives-way-on-full-disks.md) | A night that stalled on eight machines, and the order in which room is made |
 
 ## Faults
 

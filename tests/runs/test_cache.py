@@ -4,6 +4,7 @@
 """
 
 import itertools
+import math
 import os
 import time
 from contextlib import closing, suppress
@@ -33,6 +34,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.formats import SPARE, STASHED
 from tests.local_cluster import LocalCluster, eventually
 
 DAY = 86_400
@@ -497,6 +499,58 @@ def test_the_caches_give_way_to_a_run_that_waits_for_room(lake, tmp_path, monkey
     assert command("verify", "--home", tight).exit_code == 0
     lake.slide()
     assert outcome(tight, night(lake, tight)) == outcome(usual, night(lake, usual))
+
+
+@pytest.mark.parametrize("disk", ["is nearly full", "has refused a put"])
+def test_stashes_and_spares_give_way_before_the_cache_does(lake, tmp_path, monkeypatch, disk):
+    """The disk ends a byte beyond what it holds when `publish` could begin, and that needs the room."""
+    usual, tight = tmp_path / "usual", tmp_path / "tight"
+    night(lake, usual), night(lake, tight)
+    lake.slide()
+    expected = outcome(usual, night(lake, usual))
+    give_up = time.monotonic() + 400
+    old = set(tight.glob("blobs/*"))
+    in_the_way = []
+
+    def as_on_a_cluster(*args, offered_to=driver.caches.offered_to):
+        spec = offered_to(*args)
+        return spec.model_copy(update={"cache": spec.cache.model_copy(update={"on_workers": True})})
+
+    def lacks_room():
+        return any(file.exists() for file in in_the_way)
+
+    def start_if_there_is_room(dealer, state, held_back, start=Dealer._start_ready_tasks):
+        assert time.monotonic() < give_up
+        if state.step.name == "publish" and any(map(state.is_ready, state.due)):
+            if not in_the_way:
+                files = [*tight.glob(f"blobs/*{STASHED}/*"), *tight.glob(f"blobs/*{SPARE}/*")]
+                in_the_way.extend(file for file in files if file.parent not in old)
+            if lacks_room():
+                return
+        start(dealer, state, held_back)
+
+    def advance_and_complain(schedule, advance=Schedule.advance):
+        advance(schedule)
+        if lacks_room():
+            schedule.waiting_for = "waiting for 2 storage nodes; store-0: 507 No space left on device"
+
+    with monkeypatch.context() as patch:
+        patch.setattr(driver, "ROOM_SECONDS", 0.05)
+        patch.setattr(driver.caches, "offered_to", as_on_a_cluster)
+        patch.setattr(Dealer, "_start_ready_tasks", start_if_there_is_room)
+        if disk == "is nearly full":
+            patch.setattr(FolderBlobs, "free_bytes", lambda _: 1 if lacks_room() else 1 << 40)
+        else:
+            patch.setattr(Schedule, "advance", advance_and_complain)
+            patch.setattr(driver, "LOOKS_FOR_ROOM", math.inf)
+        second = night(lake, tight)
+    spaces = {file.parent.name.split("-", 2)[2] for file in in_the_way}
+    assert spaces >= {f"pack{STASHED}", f"last_stitch{SPARE}"}
+    assert second.cache and outcome(tight, second) == expected
+    assert command("verify", "--home", tight).exit_code == 0
+    lake.slide()
+    third = night(lake, tight)
+    assert third.spec.cache and outcome(tight, third) == outcome(usual, night(lake, usual))
 
 
 def test_with_low_disk_no_cache_outlasts_its_readers_and_no_bit_changes(lake, tmp_path, monkeypatch):

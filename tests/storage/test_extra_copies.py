@@ -142,6 +142,32 @@ def test_a_full_disks_copies_are_moved_if_another_has_room(four):
     assert counts(four, refs) == {3}
 
 
+def test_a_move_takes_no_margin_for_a_blob_whose_copies_lie_far_down_its_order(tmp_path, authority):
+    """That is where puts leave them once the likely holders are full."""
+    with closing(Stores(tmp_path, authority, 7, cores=1)) as stores:
+        restart(stores.nodes, SMALL_DISK)
+        blobs = client(stores, "", 3)
+        ref = blobs.put_sections("run", [b"precious" * 100])
+        order = [stores.nodes[int(name[-1])] for name in blobs._ring.order(ref)]
+        for old, new in zip(order[1:3], order[-2:], strict=True):
+            new.file(ref).parent.mkdir(exist_ok=True)
+            old.file(ref).rename(new.file(ref))
+        take(stores.nodes, 725_000)
+        take(order[:1], 790_000)
+        blobs.trim([ref], lambda: True)
+        assert {node.folder for node in stores.holders(ref)} == {node.folder for node in order[-2:]}
+
+
+def test_the_room_that_is_left_is_what_two_copies_could_use(four):
+    restart(four.nodes, SMALL_DISK)
+    blobs = client(four, "", 3)
+    blobs.include(four.urls, four.urls, {}, 3)
+    take(four.nodes[:1], 800_000)
+    assert blobs.room_left() == 3 * 800_000
+    take(four.nodes[1:3], 799_000)
+    assert blobs.room_left() == 2 * 2_000
+
+
 @pytest.mark.parametrize("is_repaired", [True, False])
 def test_verify_gives_the_leader_a_moment_to_make_a_third_copy(four, monkeypatch, is_repaired):
     """As after a store's short pause, when nothing is wrong that anyone must see to."""

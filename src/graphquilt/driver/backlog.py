@@ -161,12 +161,11 @@ class Backlog:
 
     def stored(self) -> list[BlobRef]:
         """The blobs that the run has not yet freed, and would miss. This may be called from any thread."""
-        return [
-            ref
-            for refs in list(self._claims.values())
-            for ref in refs
-            if not ref.space.endswith((STASHED, SPARE))
-        ]
+        return [ref for ref in self.unfreed() if not ref.space.endswith((STASHED, SPARE))]
+
+    def unfreed(self) -> list[BlobRef]:
+        """Those, and its stashes and spares."""
+        return [ref for refs in list(self._claims.values()) for ref in refs]
 
     def stored_with(self, digest: str) -> Sequence[BlobRef]:
         return self._claims.get(digest, ())

@@ -26,7 +26,7 @@ from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, Ta
 from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.split import SplitBlobs
-from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SPARE
+from graphquilt.storage.formats import CHECKPOINT, FOR_NEXT_RUN, SPARE, STASHED
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -34,6 +34,8 @@ log = logging.getLogger(__name__)
 ROOM_SECONDS: Final = 10.0
 LOOKS_FOR_ROOM: Final = 3
 """A run that is found waiting for room so often gives up its own cache and the last run's."""
+LEAST_ROOM_IN_STASHES: Final = 1 / 8
+"""With less room left than this share of their size, a run's spares and stashes go."""
 ROOM_IN_CACHES: Final = 12
 """What follows the index writes up to this many times the size of a cache, with all the copies."""
 WATCH_SECONDS: Final = 0.5
@@ -257,10 +259,22 @@ class Driver:
         return schedule.end
 
     def _free_room(self, schedule: Schedule, loop: Loop) -> None:
-        """Retention may not pass again for hours, and without a cluster not until this run has ended."""
-        if tells_of_a_full_disk(schedule.waiting_for or ""):
-            with suppress(UnavailableError):
-                free_abandoned(self._fleet.ledger, self._fleet.blobs)
+        """The cheapest goes first. Extra copies have gone before, since they must leave a wide margin.
+
+        Retention may not pass again for hours, and without a cluster not until this run has ended.
+        """
+        blobs = self._fleet.blobs
+        is_waiting = tells_of_a_full_disk(schedule.waiting_for or "")
+        optional = [ref for ref in schedule.backlog.unfreed() if ref.space.endswith((SPARE, STASHED))]
+        least_room = LEAST_ROOM_IN_STASHES * sum(ref.size for ref in optional)
+        with suppress(UnavailableError):
+            for kind in (SPARE, STASHED):
+                refs = [ref for ref in optional if ref.space.endswith(kind)]
+                if refs and (is_waiting or blobs.room_left() < least_room):
+                    log.warning("the disks are nearly full, so blobs give way", extra={"kind": kind})
+                    blobs.delete(refs)
+            if is_waiting:
+                free_abandoned(self._fleet.ledger, blobs)
                 self._waits_for_room += 1
                 if self._waits_for_room >= LOOKS_FOR_ROOM:
                     self._give_up_caches(schedule, loop)

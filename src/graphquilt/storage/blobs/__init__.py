@@ -240,6 +240,10 @@ class Blobs(Protocol):
         """How many more bytes would fit, if they were spread evenly over the disks that answer."""
         return math.inf
 
+    def room_left(self) -> float:
+        """How many more bytes could be put anywhere, on disks that both keep runs and hold stashes."""
+        return math.inf
+
     def is_cramped(self) -> bool:
         """Whether a disk is so full that `trim` would take its extra copies."""
         return False

@@ -141,6 +141,9 @@ class FolderBlobs(Blobs):
         free, total = self._disk.room()
         return free if total else super().free_bytes()
 
+    def room_left(self) -> float:
+        return self.free_bytes()
+
     def spaces(self) -> set[str]:
         return self._disk.spaces()
 

@@ -462,12 +462,22 @@ class ReplicatedBlobs(Blobs):
     def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
         in_the_way = surplus.in_the_way(self._stores, self._ring, refs)
         for node, share in grouped((node, ref) for ref, node in in_the_way.items()).items():
-            self.repair(share, deep=False, without=[node], patient=False)  # Another disk may have room.
+            # Another disk may have room. A quick survey would miss the copies that full disks have passed on.
+            found = survey(self._stores, self._ring, share, deep=False, patient=False, without=[node])
+            self._repair(found, [node])
         surplus.trim(self._stores, self._ring, refs, in_the_way, self._catalog_identity(), may_trim)
 
     def free_bytes(self) -> float:
         rooms = surplus.ask(self._stores, self._ring.names).values()
         return min((each.free * len(rooms) for each in rooms), default=super().free_bytes())
+
+    def room_left(self) -> float:
+        names = self._ring.names
+        shared = () if set(names).isdisjoint(self._ring.workers) else names
+        free = [max(each.free, 0) for each in surplus.ask(self._stores, shared).values()]
+        if len(free) < COPIES:
+            return super().room_left()
+        return min(sum(free), 2 * (sum(free) - max(free))) * len(names) / len(free)
 
     def is_cramped(self) -> bool:
         return bool(surplus.shortages(self._stores, self._ring))
