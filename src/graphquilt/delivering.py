@@ -76,7 +76,10 @@ def _begin(
     records: nightly.Nightly, output: NightlyOutput, night: RunRecord, place: str, write: Callable[[], None]
 ) -> None:
     """An earlier try cannot be finished if its exclusions, its options or the erased nodes have changed."""
-    begin = partial(patiently, partial(records.begin, output.name, output.kind, place, night))
+    work = place_named(output.work, night.id) if output.kind == "groups" and output.work else ""
+    begin = partial(patiently, partial(records.begin, output.name, output.kind, place, night, work))
+    if output.keep:
+        patiently(partial(records.make_room, place, night))
     begin()
     try:
         write()
@@ -95,7 +98,7 @@ def _write(
     with Run(home.location, night.id) as run:
         if output.kind == "vectors":
             options = output.model_dump(include={"relation", "format", "precision", "dimensions"})
-            run.export(place, types=output.type, say=say, **options)
+            run.export(place, types=output.type or tuple(run.types), say=say, **options)
             return
         # The night's flags do not count, since `promote` has none.
         reading = Home(home.location).config.input.amended(

@@ -206,6 +206,52 @@ def test_a_restored_home_goes_on_deleting_and_a_copy_deletes_nothing_of_the_orig
     assert team.kept("all") == ["d", "e", "y", "z"]
 
 
+@pytest.mark.parametrize("format", ["parquet", "npy"])
+def test_files_that_another_output_would_name_so_are_not_its_own(team, format):
+    team.ask(all=f'kind = "vectors"\nformat = "{format}"\nkeep = 1')
+    team.nights("a")
+    theirs = {"groups.parquet", "_REPORT", "shopper/clusters.npy", "sample/ids.npy"}
+    for name in theirs:
+        (path := team.out / "all/a" / name).parent.mkdir(exist_ok=True)
+        path.write_text("mine")
+    team.nights("b")
+    assert set(places.open_place(f"{team.out}/all/a").sizes()) == theirs
+
+
+@pytest.mark.parametrize("again", ["the same", "with more rows", "before keep is given"])
+def test_a_night_that_is_made_again_after_a_restore_has_its_output(team, again):
+    keeping = 'kind = "vectors"\nkeep = 1'
+    team.ask(all='kind = "vectors"' if again == "before keep is given" else keeping)
+    team.nights("a")
+    command(team.home, "backup", team.folder / "backup")
+    team.nights("b")
+    command(team.home, "restore", team.folder / "backup")
+    if again == "with more rows":
+        team.grow()
+    team.night("b")
+    assert team.latest("all") == "b"
+    team.ask(all=keeping)
+    command(team.home, "promote", "b")
+    assert (team.latest("all"), team.kept("all")) == ("b", ["b"])
+    with graphquilt.open(team.home) as run:
+        assert json.loads((team.out / "all/b/_EXPORT").read_text())["digest"] == run.digest
+    team.nights("c")
+    assert team.kept("all") == ["c"]
+
+
+def test_a_copy_that_makes_the_same_night_does_not_delete_the_originals_output(team):
+    team.ask(all='kind = "vectors"\nkeep = 1')
+    team.nights("a")
+    command(team.home, "backup", team.folder / "backup")
+    team.nights("b")
+    original, team.home = team.home, team.folder / "rehearsal"
+    command(team.home, "restore", team.folder / "backup")
+    team.night("b")
+    team.nights("x")
+    team.home = original
+    assert team.latest("all") == "b"
+
+
 @pytest.mark.parametrize(
     ("keys", "complaint"),
     [

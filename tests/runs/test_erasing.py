@@ -249,6 +249,26 @@ def test_what_a_killed_snapshot_has_left_is_named(shop):
     assert [kind for kind, _ in shop.holders()] == ["leftovers"]
 
 
+@pytest.mark.parametrize("then", ["nothing", "a repeat", "a night"])
+def test_the_table_of_suspects_is_deleted_or_named(shop, then):
+    work = shop.folder / "work"
+    shop.ask(rings=f'kind = "groups"\ntype = "shopper"\nwork = "{work}/{{run}}"\nkeep = 1')
+    if then == "nothing":
+        shop.night("a")
+    else:
+        shop.killed("a", "before-marking-export")
+        assert [*work.rglob("*.parquet")]
+        shop.erase()
+        assert ("output", "work/a") in shop.holders()
+        if then == "a repeat":
+            command(shop.home, "promote", "a")
+        else:
+            shop.nights("b")
+        assert ("output", "work/a") not in shop.holders()
+    assert shop.latest("rings")
+    assert not [*work.rglob("*")]
+
+
 def test_an_id_is_the_same_as_an_integer_and_as_text_and_only_of_its_type(tmp_path):
     with closing(Home(tmp_path).catalog()) as catalog:
         erased.add(catalog, "a", pa.array([17, -3]))

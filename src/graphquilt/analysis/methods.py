@@ -61,12 +61,12 @@ class Analyses(Reader):
             out: A new folder or URL, to which the members are also written as Parquet.
             min_score: Leave out the groups that score less. By default 0.2, or 0.12 with seeds.
             min_degree: A node with fewer edges is in no group, unless it is a seed.
-            work: A new place for a table of suspects. By default it is a temporary folder of this machine,
-                so give one that the workers can reach if they are elsewhere.
+            work: A new place for a table of suspects, until that has been read. By default it is a temporary
+                folder of this machine, so give one that the workers can reach if they are elsewhere.
             how: As `recommend_all` takes them.
         """
         from graphquilt.analysis import groups
-        from graphquilt.published.export import places
+        from graphquilt.published.export import places, removal
         from graphquilt.published.export.tasks import in_threads
         from graphquilt.runs.exporting.readers import ReadersWriter
         from graphquilt.tabulating import Wanted, tabulate
@@ -93,7 +93,10 @@ class Analyses(Reader):
             with tempfile.TemporaryDirectory() as folder:
                 wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
                 report = tabulate(pin, self, wanted, work or folder, **how)
-                suspects = groups.read_suspects(places.open_place(place_named(work or folder, self.id)))
+                suspects = groups.read_suspects(
+                    places.open_place(place := place_named(work or folder, self.id))
+                )
+                removal.remove(place, self.id, self.digest)  # No record of it would lead an erasure there.
             found = search.among(suspects)
             found.approximate, found.overlap = report.approximate, report.overlap
         if options:

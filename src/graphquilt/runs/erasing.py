@@ -55,6 +55,7 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
             )
     keeps = {each.name: each.keep for each in home.config.output}
     outputs = [each for each, _ in nightly.listed(ledger) if each.state not in ("waiting", "replaced")]
+    outputs += nightly.at_work(ledger)
     for output, is_gone in zip(outputs, in_parallel(_is_gone, outputs), strict=True):
         if not is_gone:
             keep = keeps.get(output.name)

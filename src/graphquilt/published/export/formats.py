@@ -311,8 +311,16 @@ def _numpy_files(whole: File) -> Iterator[File]:
         for column, stem in _ARRAYS.items():
             if column not in whole.columns.names:
                 continue
-            name = f"{_folder_name(kind.name)}/{stem}.npy"
+            name = _array_name(kind.name, stem)
             yield whole.model_copy(update={"name": name, "content": column, "types": {number: kind}})
+
+
+def array_names(type_name: str) -> list[str]:
+    return [_array_name(type_name, stem) for stem in _ARRAYS.values()]
+
+
+def _array_name(type_name: str, stem: str) -> str:
+    return f"{_folder_name(type_name)}/{stem}.npy"
 
 
 def _folder_name(type_name: str) -> str:

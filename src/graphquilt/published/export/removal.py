@@ -3,20 +3,12 @@
 import re
 from contextlib import suppress
 from pathlib import Path
-from typing import Final
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.published.export import places
-from graphquilt.published.export.places import CLAIM, SUCCESS
+from graphquilt.published.export.places import CLAIM, SUCCESS, Claim
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url
-
-_UNTAGGED: Final = {
-    "parquet": r"_REPORT|groups\.parquet",
-    "npy": r"[^/]+/\w+\.npy",
-    "word2vec": r"vectors\.txt|biases\.tsv",
-}
-"""By format, the names of our files that lack the claim's tag."""
 
 
 def is_complete(place: str) -> bool:
@@ -37,7 +29,7 @@ def remove(name: str, run_id: str, digest: str) -> None:
         return
     ours = []
     if claim:
-        pattern = re.compile(rf"[^/]+-{claim.tag}\.parquet|{_UNTAGGED[claim.format]}")
+        pattern = re.compile("|".join([rf"[^/]+-{claim.tag}\.parquet", *map(re.escape, _untagged(claim))]))
         ours = [*filter(pattern.fullmatch, place.sizes()), *place.partials()]
         place.remove(SUCCESS)
         crash_point("while-deleting-output")
@@ -50,3 +42,14 @@ def remove(name: str, run_id: str, digest: str) -> None:
     ):
         with suppress(OSError):  # It has somebody's files.
             folder.rmdir()
+
+
+def _untagged(claim: Claim) -> list[str]:
+    """The names of its files that lack its tag. Arrays are known only of the types that it names."""
+    from graphquilt.published.export import formats, table  # Numba must not delay `outputs`.
+
+    if claim.format == "npy":
+        return [name for type in claim.types for name in formats.array_names(type)]
+    if claim.format == "word2vec":
+        return ["vectors.txt", "biases.tsv"]
+    return [table.REPORT] if claim.table else ["groups.parquet"] if claim.groups else []

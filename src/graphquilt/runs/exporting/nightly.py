@@ -8,7 +8,7 @@ deleted, and what is half deleted is never live.
 
 import time
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from pydantic import ValidationError
 
@@ -16,7 +16,7 @@ from graphquilt import children
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
-from graphquilt.published.export import removal
+from graphquilt.published.export import places, removal
 from graphquilt.published.export.options import Kind
 from graphquilt.runs.exporting.outputs import (
     NIGHTLY,
@@ -31,6 +31,8 @@ from graphquilt.runs.ledger import CURRENT, RESTORED_ELSEWHERE, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.catalog import ABSENT, value_of
 
+_ANOTHER: Final = "another home"
+
 
 class Named(Output):
     """Its `writer` is whoever has begun to delete it."""
@@ -39,6 +41,8 @@ class Named(Output):
     """When its run was submitted. A restore would take the catalog's own counter back."""
     owner: str
     """The home that asked for it. A copy of that has the same records, and must not delete its files."""
+    work: str = ""
+    """Where groups have their table of suspects, which stays if their writer is killed."""
 
     @property
     def is_being_deleted(self) -> bool:
@@ -66,6 +70,11 @@ def listed(ledger: Ledger) -> list[Listed]:
     return rows + [Listed(each, runs.get(each.space)) for key, each in wanted.items() if key not in begun]
 
 
+def at_work(ledger: Ledger) -> list[Output]:
+    """The tables of suspects that may be left. Nobody knows what they were spared."""
+    return [each.model_copy(update={"place": each.work}) for each, _ in _all(ledger).values() if each.work]
+
+
 def _all(ledger: Ledger) -> dict[str, _Stored]:
     found = {}
     for key, entry in ledger.catalog.scan(NIGHTLY).items():
@@ -81,7 +90,7 @@ class Nightly:
         # A cluster's home is a folder on each of its clients.
         self._owner = value_of(ledger.catalog, RESTORED_ELSEWHERE).decode() if home.cluster else home.location
 
-    def begin(self, name: str, kind: Kind, place: str, run: RunRecord) -> None:
+    def begin(self, name: str, kind: Kind, place: str, run: RunRecord, work: str) -> None:
         """Before the place is touched. Whatever an earlier try has left of a deletion is deleted first."""
         assert run.facts, "only a complete run has outputs"
         named = Named(
@@ -96,18 +105,36 @@ class Nightly:
             changed=time.time(),
             order=run.snapshot_cost.started,
             owner=self._owner,
+            work=work,
         )
         key = nightly_key(run.space, place)
         while True:
             earlier = _all(self._ledger).get(key)
             if earlier and earlier.named.writer:
                 self._delete(key, earlier, expect={})
-            elif earlier and earlier.named.name == name:
+            elif earlier and (earlier.named.name, earlier.named.work) == (name, work):
                 return
             else:
-                named = named.model_copy(update={"owner": earlier.named.owner}) if earlier else named
+                named = named.model_copy(update={"owner": self._owner_of(place, run)})
                 put = {key: named.model_dump_json().encode()}
                 self._catalog.commit(expect={key: earlier.revision if earlier else ABSENT}, put=put)
+
+    def _owner_of(self, place: str, run: RunRecord) -> str:
+        """Another home may have made the same run, to the bit. To finish its export makes that no more ours."""
+        claim = places.read_claim(places.open_place(place))
+        owners = [each.owner for each, _ in _all(self._ledger).values() if each.place == place]
+        is_begun = claim and run.facts and (claim.run_id, claim.digest) == (run.id, run.facts.digest)
+        return min(owners, key=self._owner.__ne__, default=_ANOTHER) if is_begun else self._owner
+
+    def make_room(self, place: str, run: RunRecord) -> None:
+        """Delete what the place has of an earlier run with that ID, which a restore has left."""
+        left = {output.space for output, of in listed(self._ledger) if output.is_left(of)} - {run.space}
+        for key, stored in _all(self._ledger).items():
+            if (stored.named.place, stored.named.owner) == (
+                place,
+                self._owner,
+            ) and stored.named.space in left:
+                self._delete(key, stored, expect={})
 
     def clear(self, place: str, run: RunRecord) -> bool:
         """Delete what an unfinished try of ours has left. Returns whether that is what the place had."""
@@ -115,7 +142,7 @@ class Nightly:
         there = Outputs(self._ledger).recorded(place)
         is_ours = stored is not None and stored.named.owner == self._owner
         is_live = any(each.output.state == "complete" for each in there) and removal.is_complete(place)
-        if not (stored and is_ours and there) or is_live:
+        if not (stored and is_ours and (there or stored.named.work)) or is_live:
             return False
         if not self._delete(key, stored, expect={}):
             raise GraphquiltError(
@@ -135,11 +162,18 @@ class Nightly:
         live = {(each.output.place, each.output.space) for each in listed(self._ledger) if each.is_live}
         orders = sorted({named.order for _, (named, _) in own if (named.place, named.space) in live})
         oldest = orders[-keep] if len(orders) >= keep else 0
-        return [
-            stored.named.place
+        old = {
+            key: stored
             for key, stored in own
             if stored.named.order < oldest or stored.named.writer
             if current and stored.named.space != current.record.space and not stored.named.is_being_deleted
+        }
+        # A night that is made again after a restore may have taken over the same files.
+        wanted = {named.place for key, (named, _) in _all(self._ledger).items() if key not in old}
+        return [
+            stored.named.place
+            for key, stored in old.items()
+            if stored.named.place not in wanted
             if removal.is_in_sight(stored.named.place, stored.named.run_id)
             if self._delete(key, stored, expect={CURRENT: pointer})
         ]
@@ -167,5 +201,6 @@ class Nightly:
         if revision is None:
             return False
         crash_point("before-deleting-output")
-        removal.remove(named.place, named.run_id, named.digest)
+        for place in filter(None, (named.work, named.place)):
+            removal.remove(place, named.run_id, named.digest)
         return self._catalog.commit(expect={key: revision}, delete=[key]) is not None
