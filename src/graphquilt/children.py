@@ -129,14 +129,16 @@ def start_of(pid: int) -> str | None:
 
 
 def own_name() -> str:
-    return f"{os.getpid()}@{pid_namespace()}"
+    return f"{os.getpid()}@{pid_namespace()}@{start_of(os.getpid())}"
 
 
 def has_ended(name: str) -> bool:
     """Whether the process that had this `own_name` is surely gone. That shows only on its own machine."""
-    pid, _, namespace = name.partition("@")
+    pid, _, rest = name.partition("@")
+    namespace, _, started = rest.partition("@")  # The names that earlier versions stored lack the start.
     with suppress(PermissionError):
-        return namespace == pid_namespace() and start_of(int(pid)) is None
+        if namespace == pid_namespace():
+            return (start := start_of(int(pid))) is None or started not in ("", start)
     return False
 
 

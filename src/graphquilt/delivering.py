@@ -4,13 +4,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.outputs import NightlyOutput
 from graphquilt.pin import connected
 from graphquilt.published.export import removal
 from graphquilt.published.export.options import place_named
-from graphquilt.published.export.places.base import TakenError
 from graphquilt.runs.exporting import nightly
 from graphquilt.runs.exporting.outputs import latest_of
 from graphquilt.runs.ledger import Ledger
@@ -83,7 +82,7 @@ def _begin(
     begin()
     try:
         write()
-    except TakenError:
+    except UsageError:  # A worker's refusal does not say of what kind it is.
         if not patiently(partial(records.clear, place, night)):
             raise
         begin()

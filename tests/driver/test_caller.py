@@ -1,5 +1,6 @@
 """Which leaders a caller may replace without waiting for their leases."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -46,3 +47,10 @@ def test_another_users_command_that_the_machine_hides_is_not_taken_for_dead(hide
         pytest.skip("only root can mount a /proc of its own")
     said = subprocess.run([*hiding, sys.executable, "-c", JUDGE], capture_output=True, text=True)
     assert said.stdout.splitlines() == ["False None", "True False"], said.stderr
+
+
+def test_a_process_has_ended_although_another_has_its_id():
+    words = sys.executable, "-c", "from graphquilt import children; print(children.own_name())"
+    _, _, rest = subprocess.check_output(words, text=True).strip().partition("@")
+    assert children.has_ended(f"{os.getpid()}@{rest}")
+    assert not children.has_ended(children.own_name())

@@ -21,7 +21,7 @@ from graphquilt.inputs import erased
 from graphquilt.kernels.keys import Keys
 from graphquilt.storage.object_stores import locate
 from tests.earlier_homes import command
-from tests.export.test_every_night import Team
+from tests.export.test_every_night import TOP, Team
 from tests.following.shop import MARKETS, QUIETLY, eventually, purchases, trade
 from tests.inputs.reading import upload
 
@@ -247,6 +247,24 @@ def test_what_a_killed_snapshot_has_left_is_named(shop):
     shop.killed("d", "before-submission")
     assert with_traces(shop.home)
     assert [kind for kind, _ in shop.holders()] == ["leftovers"]
+
+
+@pytest.mark.parametrize(
+    ("keys", "column"), [('kind = "vectors"', "id"), (TOP, "source")], ids=["vectors", "table"]
+)
+def test_an_output_that_was_killed_before_an_erasure_is_begun_again(shop, keys, column):
+    shop.ask(all=keys)
+    shop.killed("a", "before-marking-export")
+
+    def written() -> set[str]:
+        return {id for file in shop.out.rglob("*.parquet") for id in pd.read_parquet(file)[column]}
+
+    assert written() > set(GONE)
+    shop.erase()
+    command(shop.home, "promote", "a")
+    assert shop.latest("all") == "a"
+    assert written()
+    assert not written() & set(GONE)
 
 
 @pytest.mark.parametrize("then", ["nothing", "a repeat", "a night"])

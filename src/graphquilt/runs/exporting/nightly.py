@@ -71,8 +71,13 @@ def listed(ledger: Ledger) -> list[Listed]:
 
 
 def at_work(ledger: Ledger) -> list[Output]:
-    """The tables of suspects that may be left. Nobody knows what they were spared."""
-    return [each.model_copy(update={"place": each.work}) for each, _ in _all(ledger).values() if each.work]
+    """The tables of suspects that unfinished groups may have left."""
+    done = {(output.place, output.space) for output, _ in listed(ledger) if output.state == "complete"}
+    return [
+        named.model_copy(update={"place": named.work})
+        for named, _ in _all(ledger).values()
+        if named.work and (named.place, named.space) not in done
+    ]
 
 
 def _all(ledger: Ledger) -> dict[str, _Stored]:
