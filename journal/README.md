@@ -57,6 +57,7 @@ written, so the older ones describe code that has since changed, in words that h
 | [A spring between nights](a-spring-between-nights.md) | Steps in place of refreshes: the method, which rows are new, the ranking check, and the follower's cost |
 | [From a lake to a page](from-a-lake-to-a-page.md) | Conditions in SQL, the outputs of every night, and how an erasure is finished and proved |
 | [A page from memory](a-page-from-memory.md) | A server that reads nothing for a request, what a shopper has just done, and hiding erased nodes |
+| [A week from the docs](a-week-from-the-docs.md) | Nights, steps, rollbacks, restores and erasures together, tested from outside: the glue, and six faults |
 | [What the fixes cost](what-the-fixes-cost.md) | Scores, time and CPU time before and after those changes |
 | [Sparse orders](sparse-orders.md) | A warmer softmax for sparse graphs, the half-life by likelihood, and the forecasts' margin |
 | [Rarity](rarity.md) | A try at the market's communities that lost elsewhere; accounts that are taken over |

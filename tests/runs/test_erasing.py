@@ -236,6 +236,17 @@ def test_a_rollback_and_a_restore_bring_nobody_back_and_all_copies_are_named(sho
     assert shop.degrees() == shop.expected()
 
 
+def test_an_export_by_an_earlier_version_is_still_named_once_its_run_has_gone(shop):
+    shop.ask("keep_runs = 1\n")
+    command(shop.home, "run", shop.lake, "--run-id=a", "--workers=1", "--export", shop.folder / "old")
+    with closing(Home(shop.home).catalog()) as catalog:
+        catalog.delete_prefix("outputs/")  # It kept only the record that goes with the run.
+    shop.erase()
+    assert ("output", "old") in shop.holders()
+    shop.nights("b", "c", forget=True)
+    assert shop.holders() == {("output", "old")}
+
+
 def test_what_a_killed_snapshot_has_left_is_named(shop):
     shop.ask("keep_runs = 1\n")
     shop.nights("a")

@@ -270,6 +270,13 @@ class Outputs:
 
     def outlast(self, run: RunRecord) -> None:
         """Just before retention erases a run, and the exports that were asked of it."""
+        known = [each.output for each in self.standing()]
+        for export in self._asked():  # An earlier version kept no other record of its exports.
+            output = Output.of(export, state="complete")
+            if (export.space, export.state) == (run.space, "complete") and not any(
+                map(output.is_twin_of, known)
+            ):
+                self.put(output_key(output.asked), output, [], {})
         standing = self.standing()
         self.drop(each for each in self.recorded() if each not in standing and each.output.space == run.space)
         for each in standing:
