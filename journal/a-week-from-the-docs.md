@@ -22,16 +22,16 @@ It had three outputs: lists that exclude purchases, int8 vectors and groups, eac
 A folder had three nights, a backup, an erasure and a restore. So had a folder that e68a9a18 had made and backed up.
 
 **Glue: no line of code.** It took 27 lines of `graphquilt.toml` and seven commands: `run`, `follow`, `serve`, `outputs --latest` for the loader, `cluster backup`, `erase` and `erase --status`.
-The bad day took `pin` and `unpin`. Finishing the erasure after a restore took `adopt --delete-unknown`, and the deletion of an export made by hand.
+The bad day took `pin` and `unpin`. Finishing the erasure after a restore took `adopt --delete-unknown`, the deletion of an export made by hand, and a lower `hold_hours` in place of a day's wait.
 
 ## The checks
 
 | What | Against | Result |
 |---|---|---|
-| The server's lists, with `context`, `where`, stock and unknown or erased ids | NumPy on an export of the same step | No wrong list in 1,650 |
+| The server's lists, with `context`, `where`, stock and unknown or erased ids | NumPy on an export of the same step | No wrong list in 1,800 |
 | Nodes and degrees after nights, steps, compactions and `unpin` | SQL on the lake | Equal, but for the degrees that the docs say wait for the night after an erasure |
 | Erased nodes in answers, asked three times a second | | None after 5 s, except for the restore below |
-| Every byte of the homes, the outputs, the followers' state and `$TMPDIR`, for the ids as text and as 16 bytes | `erase --status` | SCAN |
+| Every byte of the homes, the outputs, the followers' state and `$TMPDIR`, for the ids as text and as 16 bytes | `erase --status` | No id once it said that nothing was left, but for what e68a9a18 had written. The same search finds ids that were not erased |
 
 ## What was wrong
 
