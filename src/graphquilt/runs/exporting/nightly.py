@@ -125,7 +125,7 @@ class Nightly:
                 self._catalog.commit(expect={key: earlier.revision if earlier else ABSENT}, put=put)
 
     def _owner_of(self, place: str, run: RunRecord) -> str:
-        """Another home may have made the same run, to the bit. To finish its export makes that no more ours."""
+        """Another home may have made the same run, to the bit. Its export stays its own."""
         claim = places.read_claim(places.open_place(place))
         owners = [each.owner for each, _ in _all(self._ledger).values() if each.place == place]
         is_begun = claim and run.facts and (claim.run_id, claim.digest) == (run.id, run.facts.digest)
