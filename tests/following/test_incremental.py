@@ -187,6 +187,26 @@ def test_a_night_is_made_if_there_is_none_or_it_is_old_or_has_other_weights(tmp_
         assert run.night == "old"
 
 
+@pytest.mark.parametrize("cause", ["tight disks", "low_disk", "rollback"])
+def test_a_night_that_has_lost_its_cache_still_takes_steps(tmp_path, monkeypatch, cause):
+    shop = Shop(tmp_path)
+    shop.night(low_disk=cause == "low_disk")
+    if cause == "tight disks":  # The next night frees it in mid-run, long before that night is current.
+        monkeypatch.setattr("graphquilt.driver.driver.ROOM_IN_CACHES", 10**12)
+        shop.night("next", promote=False)
+    if cause == "rollback":
+        shop.night("next")
+        command(shop.home, "rollback")
+    shop.write(f"{TODAY}/0", hour(0))
+    with shop.step(run_id="hour") as run:
+        assert (run.id, run.night) == ("hour", "night")
+    assert shop.degrees() == shop.expected()
+
+    shop.write(f"{TODAY}/0", hour(0)[1:])
+    with shop.step(run_id="erasing") as run:
+        assert run.night == "erasing"
+
+
 def test_ids_of_another_kind_are_refused_as_a_night_refuses_them(shop):
     shop.write(f"{TODAY}/0", hour(0).assign(src=7))
     with pytest.raises(graphquilt.BadInputError, match="shopper"):

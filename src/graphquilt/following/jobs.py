@@ -112,8 +112,6 @@ def _needs_a_night(request: Submission, config: Config, night: RunRecord) -> str
     settings, date = config.run_settings(request.overrides), request.date or date_of_id(request.run_id)
     if request.backfill or request.reread or not request.promote:
         return "a step is neither held, nor a backfill, nor reread"
-    if night.cache is None:
-        return f"run {night.id} has no cache"
     for name in ("weights", "relation_weights"):
         if getattr(settings, name) != getattr(night.spec.settings, name):
             return f"run {night.id} has other {name}"
