@@ -19,7 +19,7 @@ class Nemesis(epochs.Nemesis):
     def do_zone(self, node, how):
         lab, zone = self.lab, self.lab.zones[node[0]]
         self._wait_until_unwarned()
-        self.operator.wait_for(self.about["moment"], 0)
+        self.wait_for(self.about["moment"], 0)
         self.about["others"], outside = zone, [name for name in lab.ip if name not in zone]
         if how == "paused":
             return [self.do_pause(name, "") for name in zone]
@@ -43,9 +43,9 @@ class Nemesis(epochs.Nemesis):
     def _waves(self, kind, share):
         """Three times, at any point of a run, yields workers to be taken away. Then it replaces them, and their disks unless they are stores."""
         lab = self.lab
-        for _ in range(3):
+        for _ in range(1 if self.aim else 3):
             names = self.rng.sample(lab.workers, dict(one=1, half=len(lab.workers) // 2, all=len(lab.workers))[share])
-            self.operator.reach(self.rng.choice(nemesis.STEPS))
+            self.wait_for("", 0) if self.aim else self.operator.reach(self.rng.choice(nemesis.STEPS))
             about = dict(start=time.time(), nodes=names, running=self.operator.running())
             yield names, about
             self.log(kind, **about)

@@ -1,5 +1,5 @@
 """`--lake`: every run reads one folder that changes in place, so runs use the cache."""
-import contextlib, subprocess, time
+import contextlib, os, subprocess, time
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +24,7 @@ def visitor(state):
 
 class Truth(truth.Truth):
     """Each calm run reads another folder, so it has no cache."""
-    KIND = "-lake"
+    KIND = property(lambda _: "-lake" + "-shards" * ("shards" in os.environ.get("OUTSIDE_SMALL", "")))
 
     def _files(self, state):
         rows = pq.read_table(self.folder / "night0" / "edges")
@@ -119,7 +119,7 @@ class Episodes:
         """Once all is healed: whose ids are still in those blobs, and how many caches there are. Sweeps get some time."""
         def look():
             found = {}
-            for store in self.lab.stores:
+            for store in {*self.lab.stores, *self.lab.workers}:  # A worker keeps its part of the cache at hand.
                 for path in self._on_disk(store):
                     with contextlib.suppress(OSError):
                         data = path.read_bytes()

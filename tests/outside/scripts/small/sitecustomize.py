@@ -1,5 +1,5 @@
 """For `--lake`: a small graph gets a split for each day, and a few stores get a multiplexer, as large ones do."""
-import importlib.machinery, sys
+import importlib.machinery, os, sys
 
 
 def named(serve):
@@ -16,6 +16,10 @@ CHANGES = {
     "graphquilt.storage.transport.multiplexed": ("FEWEST_STORES", lambda _: 1),
     "graphquilt.storage.transport.multiplexer": ("serve", named),
 }
+if "shards" in os.environ.get("OUTSIDE_SMALL", ""):
+    CHANGES["graphquilt.pipeline.layout"] = "_QUICK_ROWS", lambda _: 44_000
+if "tight" in os.environ.get("OUTSIDE_SMALL", ""):
+    CHANGES["graphquilt.driver.driver"] = "ROOM_IN_CACHES", lambda _: 10**9
 
 
 class Loader(importlib.machinery.SourceFileLoader):
