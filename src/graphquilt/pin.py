@@ -1,5 +1,7 @@
 """Choosing a published run, and keeping it from retention for as long as it is read."""
 
+import _thread
+import gc
 import os
 import threading
 from collections.abc import Iterator
@@ -25,6 +27,15 @@ from graphquilt.storage.catalog.commit_log import NotWrittenError
 _CHECK_SECONDS = 10
 _LATE_LOOKUP_SECONDS = 0.1
 """A lookup asks the other copy after this long, because its caller is waiting and the request is small."""
+_is_collecting = False
+
+
+def _note_collection(phase: str, _: object) -> None:
+    global _is_collecting
+    _is_collecting = phase == "start"
+
+
+gc.callbacks.append(_note_collection)
 
 
 @contextmanager
@@ -135,6 +146,13 @@ class Pin:
         """Before an output. Without the catalog, that is recorded as being as old as our list."""
         with suppress(UnavailableError, CatalogReplacedError):
             self.erased = Erased.read(self.ledger.catalog, self.erased)
+
+    def let_go(self) -> None:
+        """The garbage collector runs in any thread, under whatever locks that holds. So it must not wait."""
+        if _is_collecting:
+            _thread.start_new_thread(self.close, ())  # Unlike a `Thread`, this takes no lock.
+        else:
+            self.close()
 
     def close(self) -> None:
         with self._changing:

@@ -114,7 +114,7 @@ class Run(Analyses):
     def __init__(self, home: str | os.PathLike[str], run_id: str | Chosen | None = None) -> None:
         self._pin = Pin(home, run_id)
         self._in_use = _Token()
-        self._release = weakref.finalize(self._in_use, self._pin.close)
+        self._release = weakref.finalize(self._in_use, self._pin.let_go)
         self._blocks = weakref.WeakValueDictionary[str, resident.Block]()
         self._shared: dict[tuple[str, str | None], Shared] = {}
         try:
@@ -695,7 +695,8 @@ class Run(Analyses):
 
     def close(self) -> None:
         """Allow retention to delete the run. Garbage collection and the end of the process do so too."""
-        self._release()
+        if self._release.detach():
+            self._pin.close()
 
     def __enter__(self) -> Self:
         return self

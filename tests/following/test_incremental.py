@@ -187,7 +187,7 @@ def test_a_night_is_made_if_there_is_none_or_it_is_old_or_has_other_weights(tmp_
         assert run.night == "old"
 
 
-@pytest.mark.parametrize("cause", ["tight disks", "low_disk", "rollback"])
+@pytest.mark.parametrize("cause", ["tight disks", "low_disk", "rollback", "restore"])
 def test_a_night_that_has_lost_its_cache_still_takes_steps(tmp_path, monkeypatch, cause):
     shop = Shop(tmp_path)
     shop.night(low_disk=cause == "low_disk")
@@ -197,6 +197,10 @@ def test_a_night_that_has_lost_its_cache_still_takes_steps(tmp_path, monkeypatch
     if cause == "rollback":
         shop.night("next")
         command(shop.home, "rollback")
+    if cause == "restore":
+        command(shop.home, "backup", tmp_path / "backup")
+        shop.home = str(tmp_path / "restored")
+        command(shop.home, "restore", tmp_path / "backup")
     shop.write(f"{TODAY}/0", hour(0))
     with shop.step(run_id="hour") as run:
         assert (run.id, run.night) == ("hour", "night")

@@ -1,4 +1,5 @@
 import gc
+import threading
 from contextlib import closing
 from unittest.mock import Mock
 
@@ -169,6 +170,26 @@ def test_a_reader_holds_its_run_until_closed_or_forgotten(run, tmp_path, ledger)
     assert ledger.holds.spaces() == set()
     with pytest.raises(UsageError, match="closed"):
         run.vectors("seller", [17])
+
+
+def test_a_reader_may_be_collected_while_its_hold_is_being_taken_again(tmp_path, ledger, monkeypatch):
+    monkeypatch.setattr(pin, "_CHECK_SECONDS", 0.01)
+    publish(tmp_path, NODES)
+    readers, take, has_collected = [graphquilt.open(tmp_path)], Holds.take, threading.Event()
+    readers[0].cycle, pinned = readers[0], readers[0]._pin
+
+    def collect_and_take(*arguments):
+        readers.clear()
+        gc.collect()
+        has_collected.set()
+        return take(*arguments)
+
+    monkeypatch.setattr(Holds, "take", collect_and_take)
+    pinned._hold.release()
+    assert has_collected.wait(60)
+    assert pinned.closed.wait(60)
+    with pinned._changing:
+        assert ledger.holds.spaces() == set()
 
 
 def test_a_lapsed_hold_is_taken_again(tmp_path, ledger, monkeypatch):
