@@ -236,6 +236,7 @@ Their fixes took four decisions: [keeping older releases out](keeping-older-rele
 | Exports and scratch | [tb1](bug-tb1-a-late-upload-overwrote-the-next-export.md), [tb9](bug-tb9-another-homes-run-had-the-place.md), [tb10](bug-tb10-promote-exported-beneath-a-missing-mount.md), [ud3](bug-ud3-a-touched-folder-lost-its-stamp.md), [ud5](bug-ud5-an-export-landed-on-another-server.md), [us13](bug-us13-a-table-was-marked-after-a-rollback.md), [K40](bug-K40-a-repeated-rollback-went-back-twice.md), [hi4](bug-hi4-a-deadline-stood-still-in-an-outage.md), [va1](bug-va1-a-late-request-reopened-an-export.md), [va2](bug-va2-a-queued-export-was-written-twice.md), [vc3](bug-vc3-an-older-clients-folder-had-no-stamp.md), [dr4](bug-dr4-embedded-scratch-outlasted-its-run.md), [us4](bug-us4-a-table-left-its-run-in-the-temporary-folder.md), [us5](bug-us5-a-full-log-failed-a-published-night.md), [st6](bug-st6-a-refresh-could-not-end-without-the-cache.md), [dr5](bug-dr5-scratch-was-made-again-for-all-to-read.md), [kn27](bug-kn27-low-disk-kept-no-checkpoint.md), [va4](bug-va4-a-refresh-failed-for-two-unreached-stores.md), [tb11](bug-tb11-any-export-ended-a-backfills-protection.md), [wc1](bug-wc1-an-export-took-the-next-ones-mark.md), [wc2](bug-wc2-a-finished-export-failed-every-rollback.md), [wc3](bug-wc3-a-promotion-was-rolled-back-twice.md), [wc8](bug-wc8-a-rollback-stopped-a-readers-groups.md), [wc11](bug-wc11-a-late-tidying-failed-the-next-export.md), [wc16](bug-wc16-a-retry-got-the-rest-of-a-passed-deadline.md) |
 | Earlier promises that are not kept | [au1](bug-au1-five-members-outlast-one-loss.md), [au2](bug-au2-a-blocked-leader-gets-45-seconds.md), [au3](bug-au3-a-slow-download-has-no-bound.md), [au4](bug-au4-no-rolling-upgrade-from-0.4.0.md), [au5](bug-au5-a-driver-does-not-wait-for-its-scheduler.md), [au6](bug-au6-a-run-passes-an-older-one.md), [au7](bug-au7-a-wrong-frame-gets-no-second-try.md), [au8](bug-au8-plan-misses-a-measured-night.md), [au9](bug-au9-a-later-rollback-only-warns.md), [au10](bug-au10-verify-passes-without-the-cache.md), [au11](bug-au11-a-slow-clock-holds-a-run.md), [au12](bug-au12-the-server-needs-no-token-on-loopback.md) |
 | What the limits admitted | [k5](bug-k5-a-refresh-kept-outgrown-counts.md), [k17](bug-k17-groups-of-centres-hid-the-best.md), [k31](bug-k31-a-paused-restore-switched-to-a-copy-that-had-gone.md), [kn1](bug-kn1-an-appended-part-was-left-out.md), [kn2](bug-kn2-empty-text-parts-passed.md), [kn3](bug-kn3-a-feed-stopped-beside-another.md), [kn4](bug-kn4-a-lost-oldest-day-passed.md), [kn5](bug-kn5-a-shuffled-day-passed.md), [kn6](bug-kn6-wrong-times-blocked-the-sound-nights.md), [kn7](bug-kn7-null-became-a-product.md), [kn11](bug-kn11-no-worker-without-the-catalog.md), [kn12](bug-kn12-a-server-cut-off-from-the-catalog-lost-its-run.md), [kn14](bug-kn14-one-member-permitted-a-saved-partition.md), [kn15](bug-kn15-an-empty-machine-vouched-for-a-snapshot.md), [kn17](bug-kn17-a-large-catalogue-flooded-the-lists.md), [kn18](bug-kn18-a-wrecked-refresh-passed.md), [kn19](bug-kn19-the-runbook-restored-a-bucket-by-hand.md), [kn20](bug-kn20-a-paused-reader-lost-its-run.md), [kn21](bug-kn21-a-sound-store-lost-a-confirmed-upload.md), [kn22](bug-kn22-an-export-landed-on-a-workers-disk.md), [kn23](bug-kn23-a-ninth-relation-was-flooded.md), [kn24](bug-kn24-the-judges-lists-were-not-real-ones.md), [kn25](bug-kn25-verify-said-nothing-of-a-lost-cache.md), [kn26](bug-kn26-idle-strangers.md), [kn28](bug-kn28-a-rollback-of-0.3-was-confirmed-and-lost.md), [kn30](bug-kn30-the-documents-differed-on-12.0.md), [kn31](bug-kn31-one-reader-ended-anothers-hold.md), [kn34](bug-kn34-a-lost-second-day-passed.md) |
+| Found by an outside test | [A server stopped following, and a step became a night](bug-a-server-stopped-following.md) |
 | Found by the fault tests | [`verify` saw one copy, once](bug-a-verify-saw-one-copy-once.md) |
 | Found on the way to 0.5.1 | [rd3](bug-rd3-an-unreadable-note-stopped-every-commit.md), [rd4](bug-rd4-a-copy-without-its-restore-is-backed-up.md), [rd1](bug-rd1-verify-filled-the-gap-that-it-refused.md), [rd2](bug-rd2-an-opened-copy-cannot-be-finished.md), [rb7](bug-rb7-advice-that-had-been-followed.md), [rb8](bug-rb8-a-retry-exports-what-0-3-rolled-back.md), [rc1](bug-rc1-a-moments-room-costs-a-member-its-vote.md), [qa1](bug-qa1-one-failure-of-rays-client-server.md), [rb3](bug-rb3-verify-made-no-spares.md), [rb4](bug-rb4-verify-missed-a-lost-note.md), [rb6](bug-rb6-a-readers-verify-failed.md), [ra1](bug-ra1-days-lost-after-few-stores-were-open.md), [ra2](bug-ra2-a-long-loss-after-a-quiet-day.md), [ra3](bug-ra3-a-live-table-is-heir-to-any-archive.md), [ra4](bug-ra4-an-archived-successor-was-no-heir.md), [ra5](bug-ra5-a-zstd-list-with-a-tail-of-zeros.md), [qb2](bug-qb2-an-interrupted-restore-is-not-repeated.md), [qb3](bug-qb3-a-restore-dropped-a-readers-hold.md), [qb4](bug-qb4-a-full-disk-cost-a-member-its-vote.md), [cl1](bug-cl1-a-write-off-left-out-a-tables-inputs.md), [cl2](bug-cl2-status-advised-a-restart-for-an-older-member.md), [hm1](bug-hm1-groups-passed-over-an-error.md), [hm2](bug-hm2-a-refused-restore-had-switched.md), [hm3](bug-hm3-a-reader-made-a-cut-copy-look-whole.md), [k28](bug-k28-a-slow-store.md), [k38](bug-k38-growth-was-taken-for-erasure.md), [k38](bug-k38-missed-floors.md), [qb1](bug-qb1-witnesses-in-two-zones.md), [qc1](bug-qc1-another-users-blobs-were-never-deleted.md), [qc2](bug-qc2-a-restore-let-a-rolled-back-run-be-marked.md), [qc3](bug-qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), [qc4](bug-qc4-reduced-vectors-turned-after-an-upgrade.md), [qc5](bug-qc5-a-night-exported-what-0-3-had-rolled-back.md), [qc6](bug-qc6-a-restored-run-refused-its-own-export.md), [qc7](bug-qc7-adopt-deleted-a-cache-that-was-handed-on.md), [qc8](bug-qc8-a-backup-did-without-what-retention-took.md), [qc9](bug-qc9-a-table-without-workers-kept-the-turn.md), [qd1](bug-qd1-a-sixth-store-let-lost-days-pass.md), [qd2](bug-qd2-a-live-table-hid-another-feeds-stop.md), [qd3](bug-qd3-a-longer-loss-passed.md), [qd4](bug-qd4-one-erased-person-was-a-lost-day.md), [qd5](bug-qd5-a-sound-gzip-was-half-written.md), [qd6](bug-qd6-orders-in-delivery-hide-an-heir.md), [qd7](bug-qd7-a-large-list-hid-a-failed-writer.md), [qe2](bug-qe2-an-exported-refresh-was-taken-for-a-night.md), [qe3](bug-qe3-a-table-wiped-a-killed-nights-scratch.md), [qe4](bug-qe4-tls-cut-a-slow-answer-short.md), [qe5](bug-qe5-a-night-is-backfilled-only-once.md), [rb1](bug-rb1-a-late-writer-deleted-its-repeats-mark.md), [rb2](bug-rb2-a-restore-hid-a-nights-delivery.md), [f22](bug-f22-a-traceback-for-a-lost-scheduler.md), [zb1](bug-zb1-replaced-workers-stopped-the-catalog.md), [zb2](bug-zb2-an-upgrade-with-a-member-down.md), [zb3](bug-zb3-an-empty-worker-agrees-with-a-resumed-member.md), [zb4](bug-zb4-the-fence-shuts-out-the-same-format.md), [zc4](bug-zc4-a-folders-rehearsal-exported.md), [zc5](bug-zc5-a-verified-backup-is-refused.md), [zc6](bug-zc6-a-throttled-note.md), [zc7](bug-zc7-an-export-aborted-a-strangers-upload.md), [zc8](bug-zc8-a-fence-that-named-itself.md), [ze1](bug-ze1-an-open-order-made-the-archive-a-stopped-feed.md), [ze3](bug-ze3-lost-days-passed-with-five-stores.md), [ze4](bug-ze4-max-turnover-did-not-settle-a-states-move.md), [ze5](bug-ze5-a-coarsened-day-is-taken-for-a-lost-one.md), [ze6](bug-ze6-an-early-row-hides-an-heir.md), [ck1](bug-ck1-a-day-lost-in-the-middle-passed.md), [ck2](bug-ck2-a-repeat-as-a-backfill-cleared-every-concern.md), [f21](bug-f21-a-socket-that-python-left-open.md), [k17](bug-k17-a-table-missed-the-best.md), [k25](bug-k25-a-split-catalog-waited-for-an-operator.md), [k3](bug-k3-a-resumed-leader-overwrote-the-last-copy.md), [k48](bug-k48-the-full-size-needs-more-memory.md), [ks17](bug-ks17-one-list-can-miss-much.md), [le1](bug-le1-one-path-on-two-disks.md), [le2](bug-le2-a-repeated-removal-kept-the-record.md), [le3](bug-le3-a-returning-type-had-an-old-stock.md), [le4](bug-le4-a-failed-read-left-a-late-mark.md), [le5](bug-le5-a-partial-export-freed-a-backfill.md), [le6](bug-le6-adopt-read-what-retention-freed.md), [le7](bug-le7-a-table-never-asked-for-its-turn.md), [me1](bug-me1-a-trimmed-group-kept-its-score.md), [me2](bug-me2-compare-assumed-a-type.md), [ni13](bug-ni13-the-graph-hands-a-trace-back.md), [sw4](bug-sw4-a-drain-as-the-leader-died.md), [uc8](bug-uc8-older-releases-got-past-the-fence.md), [wb2](bug-wb2-wb5-k39-ended-runs-keep-their-room.md), [wb6](bug-wb6-a-copy-lacked-its-homes-restore.md), [we1](bug-we1-a-write-off-trusted-a-restarted-store.md), [we2](bug-we2-a-rehearsal-forgot-that-it-was-one.md), [we5](bug-we5-two-machines-wait-for-an-empty-third.md), [x7](bug-x7-kn16-only-stores-were-witnesses.md), [ya1](bug-ya1-a-late-row-excused-a-missing-part.md), [ya2](bug-ya2-the-dags-counted-a-rolled-back-night.md), [ya3](bug-ya3-a-null-froze-the-stock.md), [ya4](bug-ya4-a-failed-writers-table-was-served.md), [ya5](bug-ya5-a-worker-that-died-at-the-start-froze-the-server.md), [ya6](bug-ya6-groups-exited-0-after-a-rollback.md), [ya7](bug-ya7-the-hourly-dag-lost-a-days-export.md), [yb1](bug-yb1-a-snapshot-outlived-the-restored-order.md), [yb2](bug-yb2-a-backup-lacked-the-current-runs-blob.md), [yb3](bug-yb3-the-inputs-of-a-table-were-not-repaired.md), [yb4](bug-yb4-older-edges-replaced-a-run-of-0.3.md), [yb5](bug-yb5-a-revived-runs-vectors-were-not-repaired.md), [yb6](bug-yb6-a-reader-exported-other-vectors.md), [yc1](bug-yc1-a-reader-opened-without-a-hold.md), [yc2](bug-yc2-a-refresh-depended-on-which-stores-answered.md), [yc3](bug-yc3-a-slightly-distant-leader.md), [za2](bug-za2-za6-more-half-written-lists.md), [za3](bug-za3-a-hung-worker-kept-a-new-server-unready.md), [za4](bug-za4-todays-write-refused-last-night.md), [za5](bug-za5-a-harmless-restore-failed-a-retry.md), [zc1](bug-zc1-one-rollback-locked-the-others-out.md), [zc2](bug-zc2-no-export-behind-a-proxy.md), [zc3](bug-zc3-a-late-table-of-biases.md), [zd1](bug-zd1-a-revived-nights-shared-vectors.md), [zd2](bug-zd2-a-flapping-link-left-no-hold.md), [zd3](bug-zd3-a-resumed-refresh-lacked-a-shared-blob.md), [ze2](bug-ze2-a-write-after-the-window-refuses-the-run.md) |
 
