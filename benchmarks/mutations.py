@@ -89,13 +89,13 @@ MUTATIONS = {
         tests="pipeline/test_stitch.py",
     ),
     "the temperature never moves": Mutation(
-        before="if proposals and proposals.arcs:",
-        after="if False:",
+        before="if not proposals or not proposals.arcs:",
+        after="if True:",
         tests="pipeline/test_temperature.py",
     ),
     "the rotation is not applied": Mutation(
-        before="multiply(part.model.vectors(rows), part.rotation)",
-        after="part.model.vectors(rows)",
+        before="multiply(model.vectors(some), rotation)",
+        after="model.vectors(some)",
         tests="pipeline/test_gate.py",
     ),
     "the frame is not whitened": Mutation(
@@ -139,8 +139,8 @@ MUTATIONS = {
         tests="pipeline/test_gate.py",
     ),
     "a re-cut passes if one half does": Mutation(
-        before="gate.worst(*(part.error for part in parts))",
-        after="min(part.error for part in parts)",
+        before="gate.worst(*errors)",
+        after="min(gate.worst(*errors[:2]), gate.worst(*errors[-2:]), key=lambda error: error or 0)",
         tests="pipeline/test_gate.py",
     ),
     "the last check never refuses": Mutation(
@@ -164,8 +164,8 @@ MUTATIONS = {
         tests="pipeline/test_publish.py",
     ),
     "a continued night forgets where nodes were": Mutation(
-        before="memory.codes() if memory else np.empty",
-        after="memory.codes() if False else np.empty",
+        before="if not task.spec.continues:  # It was given only",
+        after="if True:  # It was given only",
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
     "a changed node starts where it was": Mutation(
@@ -174,8 +174,8 @@ MUTATIONS = {
         tests="pipeline/test_changes.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(
-        before="labels.reserve.unseen)] = 0",
-        after="labels.reserve.unseen)] += 0",
+        before="labels.reserve.unseen))] = 0",
+        after="labels.reserve.unseen))] += 0",
         tests="pipeline/test_holdout.py",
     ),
     "weights are not tempered": Mutation(
