@@ -44,7 +44,7 @@ def test_a_put_is_not_confirmed_if_the_home_went_while_it_was_written(home, monk
     blobs = task_blobs(home)
     blobs.put_sections("run", [b"saved"])
     write = blobs._disk.write
-    monkeypatch.setattr(blobs._disk, "write", lambda *blob: (unmount(home), write(*blob)))
+    monkeypatch.setattr(blobs._disk, "write", lambda *blob, **how: (unmount(home), write(*blob, **how)))
     with pytest.raises(UnavailableError):
         blobs.put_sections("run", [b"not saved"])
 

@@ -5,10 +5,11 @@ import socket
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
+from functools import cache
 from pathlib import Path
 from typing import Final, TypeVar
 
-from graphquilt.children import boot_id
+from graphquilt import children
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
 from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
 from graphquilt.storage.catalog.commit_log import FOLDER, Delete, Listing, Uptime
@@ -22,6 +23,8 @@ Item = TypeVar("Item")
 
 LOCKS_FILE: Final = f"{FOLDER}/readers"
 OLD_FILE: Final = "catalog.sqlite"
+boot_id = cache(children.boot_id)
+"""It is asked for each lease at each read, under the catalog's lock."""
 NOTE: Final = b"The catalog is in catalog/. This file keeps graphquilt 0.3, and earlier, out of this home.\n"
 _IDLE_SECONDS: Final = 1.0
 
