@@ -133,9 +133,69 @@ So 500 such machines might just hold the full size, and 250 of four cores would 
 **The question.** The new night computes about half as much, and has fewer steps that read from every store. Its twins, its kept halo and its shares by speed act only where the workers are the stores.
 On the fleet above, moving data cost nearly three times the computing, which one machine does not show. How much of the gain reaches such a fleet, and where does its time go now? The same 192 machines' load gives an exact before and after.
 
-**It is not answered yet.** No machines were to be had when we asked, so every figure above is of the old night.
+**The answer: the work fell by three tenths, and the wall time did not fall.** These are single runs of acd9ba1e, with the same load and defaults, on another set of 192 machines, and with a reader beside them.
+The old night was not run on these, which lost more of their time to their hosts: 11% to 13%, against 8% to 9%. So the seconds compare only roughly. The figures in brackets are the old night's, from above.
+
+| | Fresh | The second night | The third |
+|---|---|---|---|
+| **Seconds** | **369** (351) | **293** (272) | **293** (254) |
+| **The limit** | **14** | **16** | **17** |
+| This plan's own work, spread evenly and with no wait | 144 (154) | 92 (125) | 83 (118) |
+| Half of the machines had finished, summed over the phases | 213 (219) | 140 (171) | 124 (168) |
+| ... 90% | 277 (276) | 176 (211) | 160 (198) |
+| ... all | 357 (343) | 275 (260) | 272 (245) |
+| CPU µs an edge: computing; moving data | 5.9; 15.4 | 2.8; 10.7 | 2.5; 9.8 |
+| Bytes sent for an edge | 645 (697) | 346 (465) | 272 (406) |
+| Tasks raced | 39 | 34 | 49 |
+| Verdicts that a machine is slow; pings missed | 48; 10 | 35; 7 | 34; 7 |
+| Own recall | .200 (.200) | .203 (.201) | .199 (.204) |
+
+The reader made 2,850 lookups of 16 nodes, with no error and no changed answer. They took 71 to 82 ms at the median, and 0.3 to 0.4 s at the 99th percentile. `verify` then found three sound copies of all 280 GB, in 42 s.
+
+### The new third night
+
+| phase | tasks | a task: median, 99% | half | 90% | all | computing | sending | kernel, other programs | control | disk | host | idle: reads | idle: puts | idle: else | idle: no task | why the last tenth were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| identify | 278 | 1.5, 5.2 | 3.0 | 4.7 | 5.5 | 9 | 17 | 19 | 3 | 0 | 12 | 12 | 7 | 0 | 20 | more work 53%, its core was taken 33%, awaited puts 11% |
+| survey_kept | 536 | 1.5, 9.0 | 4.9 | 6.5 | 8.1 | 16 | 14 | 19 | 2 | 0 | 12 | 10 | 5 | 1 | 22 | its core was taken 45%, awaited reads 23%, got its work late 13% |
+| check_stamps | 515 | 0.8, 4.3 | 3.5 | 5.2 | 8.0 | 2 | 16 | 21 | 3 | 1 | 13 | 4 | 12 | 0 | 29 | its core was taken 43%, awaited puts 23%, awaited reads 17%, more work 11% |
+| number | 256 | 3.5, 8.6 | 7.0 | 8.8 | 12.1 | 10 | 14 | 17 | 2 | 0 | 11 | 8 | 6 | 1 | 31 | its core was taken 52%, awaited puts 14%, awaited reads 13%, more work 12% |
+| forward, recall | 815 | 1.1, 3.6 | 5.4 | 6.6 | 8.1 | 4 | 20 | 19 | 3 | 0 | 13 | 22 | 3 | 0 | 16 | its core was taken 51%, awaited reads 24%, more work 18% |
+| collect | 513 | 3.3, 8.8 | 11.7 | 14.1 | 19.5 | 11 | 15 | 19 | 2 | 0 | 11 | 6 | 11 | 1 | 23 | its core was taken 58%, a slower core 15%, awaited reads 14% |
+| assign | 512 | 0.1, 0.9 | 1.1 | 1.4 | 3.2 | 9 | 9 | 8 | 3 | 0 | 6 | 1 | 5 | 0 | 57 | awaited reads 31%, got its work late 30%, its core was taken 18% |
+| pack, read_last_night | 1025 | 2.8, 9.2 | 17.9 | 22.1 | 29.8 | 10 | 21 | 15 | 2 | 0 | 10 | 20 | 2 | 0 | 19 | its core was taken 55%, more work 19% |
+| train, introduce | 768 | 1.0, 4.1 | 8.0 | 9.4 | 11.4 | 9 | 13 | 17 | 2 | 0 | 11 | 3 | 10 | 0 | 34 | its core was taken 47%, awaited reads 20%, got its work late 12%, a slower core 12% |
+| describe_ends, find_neighbours | 1536 | 0.3, 3.2 | 6.0 | 7.3 | 9.9 | 10 | 21 | 19 | 3 | 0 | 12 | 14 | 5 | 0 | 16 | its core was taken 40%, more work 19%, awaited reads 16%, got its work late 14% |
+| stitch-1 | 512 | 1.5, 5.5 | 5.3 | 6.9 | 13.7 | 10 | 21 | 16 | 2 | 0 | 10 | 17 | 1 | 0 | 22 | its core was taken 57%, more work 23% |
+| stitch-2 | 512 | 1.2, 6.6 | 4.3 | 7.3 | 12.0 | 12 | 14 | 15 | 2 | 0 | 10 | 11 | 2 | 1 | 34 | its core was taken 30%, awaited reads 26%, more work 24% |
+| last_stitch | 512 | 6.6, 22.3 | 21.5 | 29.0 | 44.9 | 13 | 17 | 20 | 2 | 0 | 12 | 7 | 7 | 1 | 21 | awaited puts 28%, awaited reads 26%, its core was taken 25% |
+| pose_questions, choose_judges, turn_back | 3 | 1.6, 1.7 | 0.0 | 0.0 | 32.7 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | too few tasks 100% |
+| rank_targets | 512 | 0.6, 4.1 | 4.6 | 5.6 | 8.6 | 15 | 8 | 9 | 2 | 0 | 9 | 19 | 1 | 1 | 36 | its core was taken 39%, awaited reads 19%, got its work late 17%, a slower core 13% |
+| publish | 512 | 4.7, 13.4 | 15.1 | 17.8 | 28.3 | 10 | 21 | 22 | 2 | 0 | 14 | 7 | 12 | 0 | 12 | its core was taken 48%, awaited puts 23%, awaited reads 14% |
+| write_directory | 768 | 0.1, 4.9 | 5.0 | 6.9 | 10.3 | 2 | 13 | 16 | 3 | 0 | 12 | 11 | 10 | 0 | 32 | got its work late 46%, its core was taken 15%, awaited puts 14%, more work 13% |
+| write_manifest | 1 | 1.1, 1.1 | 0.0 | 0.0 | 2.8 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | too few tasks 100% |
+| All 20 | 10088 | 1.4, 10.7 | 124.3 | 159.5 | 271.7 | 10 | 17 | 18 | 2 | 0 | 11 | 11 | 7 | 0 | 23 | too few tasks 34%, its core was taken 27%, awaited reads 10% |
+
+### What follows now
+
+- **It is the tail.** From the 90% to the last machine took 99 s and 112 s of the two continued nights, where it had taken 49 and 47. The half and the 90% each came about a fifth sooner.
+- **33 s of the third night were a bug,** which the table charges to `pose_questions`. `last_stitch` left its halo in an order that showed whether it had been able to read last night's. A racer that could not read it so returned other bytes,
+  the driver took that for a wrong result, and the task ran five more times. The vectors do not depend on that order. It is mended, but that was not run here again. Without it, the night would have taken about 260 s.
+- **The last machines had their core taken** by their own store and tunnel, in most phases. Tasks run at a low priority, so a store that many read from starves its own task. That is our guess at the cause, and was not tested.
+  About seven machines a minute were called slow and then cleared. Whether moving their partitions helped or made the tail is not known: the next trial should turn shares off for one night.
+- **A byte now costs 36 ns in all,** against 31, since the requests are smaller. Computing is a tenth of the cores' time. So fewer steps that read from every store would gain more than any kernel.
+- **16 s pass before the first task,** and 4 after the last. That is as much as the whole limit.
+- The third night's own recall is 2% under the old night's, on one sample of held-out edges.
 
 ## Will the new night fit the full size?
 
 **The question.** With the default of three copies, the new night's peak was 1.7 times the old one's, and has since been cut by an amount that is known only by arithmetic on small partitions.
 Do machines of two cores, 8 GiB and 24.7 GB of free disk hold 80 M rows each for three nights, with a crash in the third? One machine here has neither the room nor such limits of memory. Eight are the fewest that spread three copies as a fleet does.
+
+**The answer is no.** This was 641fc022, with integer ids, three copies and `keep_runs = 1`: 645 M rows in 256 partitions.
+
+- The fresh night took 761 s, against 515 for the old one with two copies on other machines. Its fullest disk had 4.5 GB left, and 612 blobs lacked their third copy. Memory peaked at 3.2 GB.
+- Six of the eight machines were called slow within four minutes, and five were rested, though all their cores were within an eighth of the median. [That is mended](shares-follow-speed.md).
+- **The second night filled every disk in `last_stitch`, and stalled.** We ended it after some minutes, so the third night and its crash were not run. [Two causes are mended](what-gives-way-on-full-disks.md), and whether it now fits is unproven.
+
+So 300 bytes of disk an edge are too few for the defaults. The 192 machines above used about 700, with UUIDs, two runs and room to spare.

@@ -48,7 +48,10 @@ def finished(results):
 def rows_gathered(done: Run) -> int:
     with mock.patch.object(Lookup, "_fetch", autospec=True, side_effect=Lookup._fetch) as fetch:
         results = [done.perform("last_stitch", each) for each in range(PARTITIONS)]
-    assert finished(results) == finished(done.results["last_stitch"])
+    # The halo that it leaves counts too, since two machines that race are compared on all that they return.
+    assert [{name: ref.digest for name, ref in each.blobs.items()} for each in results] == [
+        {name: ref.digest for name, ref in each.blobs.items()} for each in done.results["last_stitch"]
+    ]
     return sum(len(call.args[2]) for call in fetch.call_args_list)
 
 

@@ -121,8 +121,12 @@ class Halo:
         return Outside.concatenated(self._pieces)
 
     def to_keep(self, graph: Graph) -> KeptHalo:
-        whole = self.so_far()
-        return KeptHalo(whole.codes, handles.numbers(graph.handles[self._neighbours.rows_here[whole.places]]))
+        """In the neighbours' order, so that it does not show which rows could be recalled."""
+        assert not self._is_lacking.any()
+        codes = np.empty((len(self._is_lacking), self._pieces[0].codes.shape[1]), np.uint8)
+        for piece in self._pieces:
+            codes[piece.places] = piece.codes
+        return KeptHalo(codes, handles.numbers(graph.handles[self._neighbours.rows_here]))
 
     def _set(self, codes: U8, places: I32) -> None:
         fixed_point.set_from_coarse(self.table, take(self._neighbours.rows_here, places), codes)
