@@ -80,7 +80,7 @@ We counted a continued night of 2 M edges on four workers, with 64 partitions an
 | The audit and retention | About 35 | One for each 1,000 blobs, in about ten passes | 800 |
 | **All** | 1,270 | | **128,000** |
 
-Each commit has since got [a copy](bug-g18-a-damaged-log-locks-the-home.md), which adds about half to the catalog's row.
+Each commit has since got [a copy](bugs/g18-a-damaged-log-locks-the-home.md), which adds about half to the catalog's row.
 The catalog's share grows with the time, so a night of over 35 minutes would pass 200,000. So would 130 changes of workers. Reading the input and writing an export are not counted,
 and a graph in `store://` adds one get for each file.
 

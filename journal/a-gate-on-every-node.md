@@ -1,6 +1,6 @@
 # A gate on every node
 
-**The problem.** With 7% of the last round's vectors replaced by noise, three graphs of three were published. [The test](bug-k14-a-partly-wrecked-partition-was-published.md) sampled 1,024 nodes, and allowed 8.5% of them to be astray.
+**The problem.** With 7% of the last round's vectors replaced by noise, three graphs of three were published. [The test](bugs/k14-a-partly-wrecked-partition-was-published.md) sampled 1,024 nodes, and allowed 8.5% of them to be astray.
 
 **What a sound node does.** We recorded the least cosine of any node in the last round, on a fresh night, a continued one and a refresh of each graph: the 15 shapes of `support/shapes.py` in 8 partitions, and Yelp, BlogCatalog and Gowalla in 16.
 

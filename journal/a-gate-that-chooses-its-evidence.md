@@ -1,7 +1,7 @@
 # A gate that chooses its evidence before training
 
-**The problem.** The gate missed damage to anchors that were few ([m9](bug-m9-few-anchors.md)) or alike ([n6](bug-n6-a-loose-crowd-was-refused.md)), and refused three kinds of sound night
-([m9b](bug-m9b-few-landmarks-refused-sound-nights.md), n6, [m13](bug-m13-leaves-that-form-communities.md)). Each earlier fix had added an excuse to the test of the held-out anchors, until it had six ways out.
+**The problem.** The gate missed damage to anchors that were few ([m9](bugs/m9-few-anchors.md)) or alike ([n6](bugs/n6-a-loose-crowd-was-refused.md)), and refused three kinds of sound night
+([m9b](bugs/m9b-few-landmarks-refused-sound-nights.md), n6, [m13](bugs/m13-leaves-that-form-communities.md)). Each earlier fix had added an excuse to the test of the held-out anchors, until it had six ways out.
 
 **The cause.** That one test answered two questions: whether the partition had kept to its frame, and whether the frame agreed with the landmarks' links. The second was the only sign of scrambled anchors.
 But a sound frame may disagree with its links too, and a few scrambled anchors need not.

@@ -19,9 +19,9 @@ For the same reason a plain date is an interval, and is in no order with its own
 With no date the clock takes its place, now for a first or fresh run too, and with two days of slack where there were 31. That mends the wrong year, and costs a log of bookings one `promote` or `--as-of`.
 Two of our own tests had made up times in the future, and were held.
 
-**The excuse for wrong times is gone.** It needed sketches, and had let 1,058 of 7,700 backfills through before [it was patched](bug-r24-a-backfill-became-current.md). With dates, such a night never becomes current. Without them it takes a `rollback`.
+**The excuse for wrong times is gone.** It needed sketches, and had let 1,058 of 7,700 backfills through before [it was patched](bugs/r24-a-backfill-became-current.md). With dates, such a night never becomes current. Without them it takes a `rollback`.
 
-**Input is its rows.** A hash of the footers had counted too, so a job that stamps its files made [rejected rows new](bug-r4b-a-stamp-made-rejected-rows-new.md). The outside recorder relied on that, and now sends rows that differ.
+**Input is its rows.** A hash of the footers had counted too, so a job that stamps its files made [rejected rows new](bugs/r4b-a-stamp-made-rejected-rows-new.md). The outside recorder relied on that, and now sends rows that differ.
 
 **The guesses stay for the one case that has nothing else,** in `undated.py`. We meant to keep only the sketches. But some bad nights that the tests hold are known only by their path, their ID or their files' times,
 such as old files on a home's second night. To hold every undated night under a new path would have broken the first thing that anyone tries.
@@ -49,7 +49,7 @@ One that was held for its rows may not, or a scheduler that clears an old task w
 
 ## A long rollback
 
-The list of runs that were current was cut to a hundred, and [a plain rollback could not tell](bug-k18-a-long-rollback.md) a run that had left it from one that 0.3 had rolled back. Now a run leaves the list only once it has been deleted.
+The list of runs that were current was cut to a hundred, and [a plain rollback could not tell](bugs/k18-a-long-rollback.md) a run that had left it from one that 0.3 had rolled back. Now a run leaves the list only once it has been deleted.
 
 ## A second look
 

@@ -1,6 +1,6 @@
 # A night that forgets
 
-**The problem.** A continued night gets a trace of erased rows back from the rest of the graph ([ni13](bug-ni13-the-graph-hands-a-trace-back.md), [ni14](bug-ni14-deep-or-divided-private-groups-keep-a-history.md)).
+**The problem.** A continued night gets a trace of erased rows back from the rest of the graph ([ni13](bugs/ni13-the-graph-hands-a-trace-back.md), [ni14](bugs/ni14-deep-or-divided-private-groups-keep-a-history.md)).
 Of six designs, only training from nothing removes it. The sixth gave the person and all their private nodes a fresh start, and still left 15 standard errors in ni13.
 Such a night has a cosine of .7 to .8 with the one before, so it cannot be every night. It must come when rows were erased, and not when a window rolls.
 

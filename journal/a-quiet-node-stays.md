@@ -1,6 +1,6 @@
 # A quiet node stays where it is
 
-**The problem.** Vectors wandered even on unchanged input, and faster if every weight changed each night: see [m1](bug-m1-the-space-turned.md). Steadying took back what a group's movement had in common,
+**The problem.** Vectors wandered even on unchanged input, and faster if every weight changed each night: see [m1](bugs/m1-the-space-turned.md). Steadying took back what a group's movement had in common,
 and then averaged a node with last night, which only halved the rest. More weight on last night had stopped a full night from mending a spoiled partition.
 
 **The design.** A quiet node, whatever its weights, takes a twenty-first of tonight's step. It takes the whole step if it has a reason: its mean cosine with its neighbours rises by .04,

@@ -1,7 +1,7 @@
 # A catalog that outlasts a machine which goes back in time
 
 **The problem.** Two majorities of three may share one member. If that one is resumed from a snapshot with its memory while another is down, a confirmed commit is lost:
-[x7d](bug-x7d-a-snapshot-with-memory.md) showed it, and proved that three machines cannot prevent it. Two stalls had the same root. Every restart replaced the member, so that no old disk could vote,
+[x7d](bugs/x7d-a-snapshot-with-memory.md) showed it, and proved that three machines cannot prevent it. Two stalls had the same root. Every restart replaced the member, so that no old disk could vote,
 and a power cut during that left two voters. And after a power cut two machines of three could not tell their disks from snapshots.
 
 **The choice** is four members, a quorum of three, a chain of commits and marks. [docs/catalog.md](../docs/catalog.md) has the rules.
@@ -41,7 +41,7 @@ What it changed:
 
 ## Decisions in the code
 
-- **The gateway commits, and not the client.** All commits compete for one key. A distant client would lose every race to the coordinator, as [in a bucket](bug-g4-a-distant-writer-never-wins.md).
+- **The gateway commits, and not the client.** All commits compete for one key. A distant client would lose every race to the coordinator, as [in a bucket](bugs/g4-a-distant-writer-never-wins.md).
 - **Every commit without a lease is chained.** The old list of lasting prefixes left out deletions, notes and whatever was added later. That makes the other commits dearer.
 - **A blind write of the head** would need no race. But two members whose histories had parted would then show the same head again after the next commit.
 - **A restart only restarts etcd.** An old disk is found by its mark, and one that has only lost an acknowledgement makes etcd panic, after which it is replaced. So a restart no longer leaves two voters, and the code that took a lost voter's identity back is gone.

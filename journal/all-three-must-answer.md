@@ -57,6 +57,6 @@ Rejoining, rot and a crash at each step still run on three. The outside recorder
 **The proof holds.** The model of 0.5 gave the lost commit again for three members and three stores, and four members pass the same faults, and a resumed member beside an emptied store. Three that must all answer pass with three commits too.
 On real processes, one of three was resumed with its memory while a second came back empty, in either order of waking. No answer was given, and `cluster restore` kept every commit. A fourth was added as the warning says, on a new machine and beside an empty disk, and the catalog then outlasted a loss.
 
-The successors above were read against their originals, and ease no limit. `test_idle_callers.py` had been kept on three members because it once failed on four. That was [a bug of the proxy](bug-x10b-strangers-crowd-etcd.md), and it runs on four now.
+The successors above were read against their originals, and ease no limit. `test_idle_callers.py` had been kept on three members because it once failed on four. That was [a bug of the proxy](bugs/x10b-strangers-crowd-etcd.md), and it runs on four now.
 
 A second reader found that test's crowd, limits and assertions unchanged by the move.

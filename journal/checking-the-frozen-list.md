@@ -156,7 +156,7 @@ A new tester recorded these, and none was rerun. Those with * shared their cores
 | `nights.py`, seed 1 * | | 46 | Nothing |
 | Two scenes of the tester's own * | 46 | 82 | Four checks of P90 in the first, by a mistake in the scene |
 
-10. `runs_finish_unaided` broke on [h4](bug-h4-corrupt-scratch-again-and-again.md), and the recorder killed that night. The later nights then continued an earlier run than the checker assumed, which broke three rules of bits.
+10. `runs_finish_unaided` broke on [h4](bugs/h4-corrupt-scratch-again-and-again.md), and the recorder killed that night. The later nights then continued an earlier run than the checker assumed, which broke three rules of bits.
     A calm chain without that night gives the digests that were seen.
 
 The known issues were shown again too. No rule checked P13, P15, P33, P41, P44, P64, P76, P85, P88, P92 or P93.
@@ -177,7 +177,7 @@ Another new tester recorded these, and none was rerun. Together they met every f
 | `--old` from 0.3.0, seed 1036 * | 10 | 26 | Nothing |
 | tests/faults: a bucket with `--nightly`, a folder with `--mishaps`, Dask and Ray; seeds 1031 to 1034 * | 48 | 52 | Nothing |
 | `nights.py`, seed 1035 * | | 47 | Nothing |
-| The tester's own scenes, for P13, P33, P41, P44, P64, P76, P85, P88, P92 and P93 * | 53 | 69 | **P85** ([h5](bug-h5-a-paused-dask-worker-kept-its-scratch.md)) and **P64** (the known issue of a pair that returns) |
+| The tester's own scenes, for P13, P33, P41, P44, P64, P76, P85, P88, P92 and P93 * | 53 | 69 | **P85** ([h5](bugs/h5-a-paused-dask-worker-kept-its-scratch.md)) and **P64** (the known issue of a pair that returns) |
 
 11. It lasted 207 s, and had 7 complete runs where 8 are needed. The other four were meant to be cancelled, refused or given bad input. The other 30 rules held.
 
@@ -202,7 +202,7 @@ A tester who wrote none of them recorded these, and none was rerun. The plain on
 | 068a958, a6eb8ad | tests/faults: Ray, a folder and Dask; seeds 1332 to 1334 | 64 | 33 | Nothing |
 | aaf25e6, fa565b3 | `nights.py`, seeds 1335 and 1338 | | 94 | Nothing |
 
-12. That was [h6](bug-h6-bad-input-waited-for-a-worker-that-was-cut-off.md), which 0.3.0 has too. After its fix a developer recorded seed 2 again, at 935fc35, and it held through 23 faults and 63 runs.
+12. That was [h6](bugs/h6-bad-input-waited-for-a-worker-that-was-cut-off.md), which 0.3.0 has too. After its fix a developer recorded seed 2 again, at 935fc35, and it held through 23 faults and 63 runs.
     fa565b3 then narrowed that fix. The bug's own script held on it, but no history of a cluster was recorded.
 13. Three machines held every role, and one did not return from a power cut. That is a known issue: the other two waited until it was back.
 

@@ -29,7 +29,7 @@ These shared twelve cores, which was too few: a night took 30 to 130 s. They had
 | `runs_get_through_one_fault`, seven times | Earlier runs used up the 120 s, and no run stood still for over 54 s. It did not break above, with enough cores. The later records of these fourteen allowed 200 s |
 | `verify_finds_rot`, once | The store was resting, and by the logs had no copy of that run. The recorder now asks that only of a store that has stored something since the run was submitted |
 | `enough_evidence`, once | No cache was spoiled in that record |
-| Exit codes and tracebacks on Ray, twice | [qa1](bug-qa1-one-failure-of-rays-client-server.md) |
+| Exit codes and tracebacks on Ray, twice | [qa1](bugs/qa1-one-failure-of-rays-client-server.md) |
 
 ## Not checked
 

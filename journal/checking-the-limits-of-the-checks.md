@@ -14,7 +14,7 @@ its sound twin must be a night that we promise to pass, and that comes again and
 | With no dates and no times, a missed night may become current | Read: yes | Yes. The twin is any undated night, so to hold it is to hold them all |
 | A false date is believed, and one changed row makes input new | Read: yes | Yes. The twins are every dated night without times, and every small correction after a `rollback` |
 | Wrong times that look like a log that goes on | Ran: five days of 30%, two of 3%, and one far day all pass | Yes. The twins are a slow week, a weekend and a holiday |
-| A gap of days in the middle of a window holds nothing | Ran: partly. Losing one or two old days of twelve passed. Four, or a recent one, were held | **No.** A closed shop never had those rows, and the current run did. [Fixed](bug-ck1-a-day-lost-in-the-middle-passed.md), and cut down to days that the current run lacks too |
+| A gap of days in the middle of a window holds nothing | Ran: partly. Losing one or two old days of twelve passed. Four, or a recent one, were held | **No.** A closed shop never had those rows, and the current run did. [Fixed](bugs/ck1-a-day-lost-in-the-middle-passed.md), and cut down to days that the current run lacks too |
 | A backfill reads the past as it is today | Read: yes | Yes. The input has no time of arrival, and to refuse is to refuse every backfill |
 | A plain `rollback` asks for the name | Read: yes | Yes, and asking is the safe default |
 
@@ -62,7 +62,7 @@ Neither entry had a pair, and neither was a limit. They said which stage does a 
 
 ## Two earlier changes
 
-**Removing `test_ordinary_days_after_an_import_are_not_thin` was right, and still left the tests less strict.** It asked to pass [the very rows of a wreck](bug-ue3-days-after-an-import-were-thin.md).
+**Removing `test_ordinary_days_after_an_import_are_not_thin` was right, and still left the tests less strict.** It asked to pass [the very rows of a wreck](bugs/ue3-days-after-an-import-were-thin.md).
 But only one of its two cases became an expected failure, and nothing showed that an import ever stops counting as the usual day. Both have tests now.
 
-**"A state's hubs may double" weakened a promise without need,** since a safe default and a setting existed. It is [undone](bug-ue4-a-delivery-was-taken-for-a-hub.md).
+**"A state's hubs may double" weakened a promise without need,** since a safe default and a setting existed. It is [undone](bugs/ue4-a-delivery-was-taken-for-a-hub.md).

@@ -22,7 +22,7 @@ A model that wrote none of them read each entry against the code. It ran none of
 |---|---|
 | A silent reader loses its run | Sound, and an error is the safe result. But "every run for ever" follows only for a reader that cannot write. For a paused one it is every run whose reader died |
 | A run that fails in its last stage keeps its room | **Not proved as worded.** The pair covers only a run that has written its manifest, and the entry admitted that an earlier failure could be told apart |
-| A bucket that is copied back by hand | **Not proved.** It shows that the object is deleted, and not that its data must be lost. [kn19](bug-kn19-the-runbook-restored-a-bucket-by-hand.md) names a design that would keep it, at twice the room. Removed. It is a known issue, with an expected failure |
+| A bucket that is copied back by hand | **Not proved.** It shows that the object is deleted, and not that its data must be lost. [kn19](bugs/kn19-the-runbook-restored-a-bucket-by-hand.md) names a design that would keep it, at twice the room. Removed. It is a known issue, with an expected failure |
 
 ## A cluster of our own
 
@@ -60,9 +60,9 @@ Another model that wrote none of them checked these.
 
 | Wording | Verdict |
 |---|---|
-| Three members with a fourth machine that keeps its disk have neither limit | **False as worded.** The first three workers are the witnesses, whichever keep their disks. In the model, one witness that keeps its disk is safe, but one beside two that are emptied gives a stale answer. It now says that all must keep theirs. The rest is [zb3](bug-zb3-an-empty-worker-agrees-with-a-resumed-member.md), which stays a known issue. The proof for three machines is untouched |
+| Three members with a fourth machine that keeps its disk have neither limit | **False as worded.** The first three workers are the witnesses, whichever keep their disks. In the model, one witness that keeps its disk is safe, but one beside two that are emptied gives a stale answer. It now says that all must keep theirs. The rest is [zb3](bugs/zb3-an-empty-worker-agrees-with-a-resumed-member.md), which stays a known issue. The proof for three machines is untouched |
 | What is lost holds up the runs that continue it until its disks are written off | Sound. A dead disk and a late volume leave the same folder for any length of time, and we also promise never to do without a blob that a missing disk may hold. Both promises cannot be kept, and waiting is the safe side. Runs take turns, so those behind wait too, as the row now says. This was read, and not run. kn29 stays a known issue |
-| Every port *of a cluster or a driver* demands credentials | No proof. The promise is back, and the gap is [au12](bug-au12-the-server-needs-no-token-on-loopback.md) |
+| Every port *of a cluster or a driver* demands credentials | No proof. The promise is back, and the gap is [au12](bugs/au12-the-server-needs-no-token-on-loopback.md) |
 
 ## Known issues without an id
 

@@ -13,7 +13,7 @@
 | A test slept until a file had aged | Both ages are tested, and may differ only in `known_files` |
 | Any cached refresh counted as a small one | Its `publish` must write under half of a night's bytes. In a record they wrote about an eighth |
 | Late requests were tested only on a log without the barrier | Every test runs with and without it, so the barrier's own objects are lost and come late too |
-| Nothing showed that the move from 0.3 goes on after its paused writer dies | A real process is killed inside such a write. That the move waits until then is [the cost of kn28](bug-kn28-a-rollback-of-0.3-was-confirmed-and-lost.md) |
+| Nothing showed that the move from 0.3 goes on after its paused writer dies | A real process is killed inside such a write. That the move waits until then is [the cost of kn28](bugs/kn28-a-rollback-of-0.3-was-confirmed-and-lost.md) |
 | The tests for r11, r13 and p2 had no real link | `test_commands_whose_answers_are_lost_on_a_real_link_take_effect_once` has a relay before each gateway, which closes or goes silent |
 | The test for g20 had neither Ray nor a bucket | tests/engines/test_ray.py has one. It does not restart Ray |
 
@@ -37,10 +37,10 @@ A model that wrote none of these changes read them, and every changed or removed
 
 | Change | Verdict |
 |---|---|
-| A refresh's share of the work, from .6 to .68 | **Looser, and the system fails the old limit:** ten nights give .662 to .666. That is [the cost of ni1](bug-ni1-a-refresh-kept-erased-purchases.md), which stays. Without the bystanders' arcs they give .35 to .39, and a new test holds that to .6 |
+| A refresh's share of the work, from .6 to .68 | **Looser, and the system fails the old limit:** ten nights give .662 to .666. That is [the cost of ni1](bugs/ni1-a-refresh-kept-erased-purchases.md), which stays. Without the bystanders' arcs they give .35 to .39, and a new test holds that to .6 |
 | The export that overtakes another had a reader of its own | **Looser, and restored.** Threads may share a reader. The old cases pass, and so does the new one. That only the export's own thread counts steps loses none, since those exports have no other |
-| A filter for unclosed TLS sockets | **Looser, and removed.** We showed that it hid a leak of our own. [f21](bug-f21-a-socket-that-python-left-open.md) has another fix |
-| K48: 2.5 GiB a core, from 2 | As at 9a4aec29, but **looser than before it, and the system fails the old limit.** That is back as [an expected failure](bug-k48-the-full-size-needs-more-memory.md) |
+| A filter for unclosed TLS sockets | **Looser, and removed.** We showed that it hid a leak of our own. [f21](bugs/f21-a-socket-that-python-left-open.md) has another fix |
+| K48: 2.5 GiB a core, from 2 | As at 9a4aec29, but **looser than before it, and the system fails the old limit.** That is back as [an expected failure](bugs/k48-the-full-size-needs-more-memory.md) |
 | us8: the other command must now ask for the turn | Stricter. The turn must still be given up. It must also be kept from a mere name, and the engine must be closed. The test is newer than 9a4aec29 |
 | A counted write of days 1 and 4 became one of days 5 and 6 | The old test was wrong: it excused the input of ya1. Days 1 and 4 must now be refused, and an expired day has its own test |
 | The tables' fault tests wait for step 10 of 11, not 9 of 10 | As strict. It must still be `write_lists`, and the faults are the same |

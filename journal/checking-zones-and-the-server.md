@@ -40,7 +40,7 @@ No record shows a wrong answer, a stale read or lost data.
 
 ## What broke
 
-**A wrong result was published (mended).** An earlier review's script for [a disputed result](bug-d2-a-disputed-result.md) showed its bug again. Since 7074474, a duplicate that lost its race had 0.1 s to answer, so a wrong original was not contradicted.
+**A wrong result was published (mended).** An earlier review's script for [a disputed result](bugs/d2-a-disputed-result.md) showed its bug again. Since 7074474, a duplicate that lost its race had 0.1 s to answer, so a wrong original was not contradicted.
 The loser has 5 s again, whichever it is, and the script passes. A raced task may end that much later. The test that demanded the short wait became a second case of `test_nothing_is_made_from_the_first_result_of_a_race_while_the_other_may_contradict_it`, which fails without the fix.
 
 **No new run got through the loss of the leader's zone in 120 s (seed 10, at both commits; not mended).** A standby led within about 10 s, and the night under way was published a minute after the loss. It had been submitted before, and does not count.

@@ -80,7 +80,7 @@ So the limits to drift now widen by the share of the rows that expired. In one o
 ## Measured again
 
 With version 0.5, on the same three logs of each shop. The other two dated ones are Online Retail's 7-day window, with `--by-arrival` and with `--times day`.
-Beauty and the undated logs ran before [the last fix](bug-ng2-baskets-hid-an-old-copy.md), which changes only the check for lost dated rows.
+Beauty and the undated logs ran before [the last fix](bugs/ng2-baskets-hid-an-old-copy.md), which changes only the check for lost dated rows.
 
 | Nights held | Dated | Undated |
 |---|---|---|

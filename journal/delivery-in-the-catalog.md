@@ -1,7 +1,7 @@
 # A delivery is committed before it is marked
 
 **Problem.** `_SUCCESS` could appear after a `rollback` that had exited 0, if the rollback could not reach the place while a writer was paused in the act
-([r6](bug-r6-a-rolled-back-night-was-delivered.md)). A rollback could not tell that case from a harmless one either, so it warned about every unfinished export that it could not reach.
+([r6](bugs/r6-a-rolled-back-night-was-delivered.md)). A rollback could not tell that case from a harmless one either, so it warned about every unfinished export that it could not reach.
 A store that will not copy had the same hole with no warning at all.
 
 **What cannot be done.** Nothing can stop a writer that is past its last look, if nobody else can reach the place.
@@ -17,7 +17,7 @@ With no delivery, the rollback needs no place. With one, it deletes the drafts a
 In a store that will not copy, the writer leaves a note before it last looks at its draft, and the rollback looks for the note after deleting the drafts. One of them sees the other.
 
 **Cost.** One commit an export. A script that repeats a plain `rollback` on any failure would go back twice, as it already could when the catalog's answer was lost; the message names the run to give.
-The record's list of replaced exports ([r6c](bug-r6c-a-rollback-missed-an-earlier-place.md)) is gone, since each place has its own key.
+The record's list of replaced exports ([r6c](bugs/r6c-a-rollback-missed-an-earlier-place.md)) is gone, since each place has its own key.
 
 **A second reader** found that a delivery outlived the record which said that it was over. If a complete export was deleted and asked for again, there or elsewhere, every `rollback` past that run exited 1, though nothing could mark it.
 A request that replaces a complete export now deletes its delivery first.

@@ -42,6 +42,6 @@ arrives inside the snapshot, so that it never sees the answer and asks again. We
 
 ## What has changed since
 
-- A rollback below the file system, such as a VM's snapshot, keeps the seal, so [witnesses](bug-x7-snapshot-of-a-stopped-machine.md) look for it.
-- Corruption does need detection, because a running member serves it and a rejoin copies it: see [x4](bug-x4-a-flipped-bit-in-one-member.md).
-- Between the removal and the promotion there are two voters. Losing one of those is [recovered from](bug-x6-two-voters.md).
+- A rollback below the file system, such as a VM's snapshot, keeps the seal, so [witnesses](bugs/x7-snapshot-of-a-stopped-machine.md) look for it.
+- Corruption does need detection, because a running member serves it and a rejoin copies it: see [x4](bugs/x4-a-flipped-bit-in-one-member.md).
+- Between the removal and the promotion there are two voters. Losing one of those is [recovered from](bugs/x6-two-voters.md).

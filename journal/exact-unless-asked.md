@@ -1,6 +1,6 @@
 # A search is exact unless the caller says otherwise
 
-**The problem.** Among over 250,000 targets, and in every table, one list could lack 40% of the best targets, and nothing said so ([ks17](bug-ks17-one-list-can-miss-much.md)).
+**The problem.** Among over 250,000 targets, and in every table, one list could lack 40% of the best targets, and nothing said so ([ks17](bugs/ks17-one-list-can-miss-much.md)).
 
 **The options.**
 

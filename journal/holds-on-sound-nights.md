@@ -1,7 +1,7 @@
 # The stricter holds, on sound nights
 
-Four checks were added or tightened: [nodes that do not return](bug-r8-replaced-ids-were-published.md), [nodes that drift far](bug-r9-partly-permuted-ids-were-published.md),
-[the excuse](bug-r10-a-lost-feed-was-excused.md) and [the time of the newest edge](bug-r24-a-backfill-became-current.md). We ran chains of real pipeline runs by hand, once each with the
+Four checks were added or tightened: [nodes that do not return](bugs/r8-replaced-ids-were-published.md), [nodes that drift far](bugs/r9-partly-permuted-ids-were-published.md),
+[the excuse](bugs/r10-a-lost-feed-was-excused.md) and [the time of the newest edge](bugs/r24-a-backfill-became-current.md). We ran chains of real pipeline runs by hand, once each with the
 final rules, and judged each night as if the ones before it had become current. **Of 287 nights, the new rules held none that the old ones passed.**
 
 | Chain | Nights judged | Held by the old rules | Only by the new | Least share that survived | Most that drifted far (.125 holds) |
@@ -30,7 +30,7 @@ All twenty nights were held.
 
 ## Whether a night moves on
 
-[The test of the edges' sketch](bug-r14-paths-that-took-turns-were-held.md) matters only for new data on an old path. Leaving out the window of one day, it knew 257 of 259 sound nights
+[The test of the edges' sketch](bugs/r14-paths-that-took-turns-were-held.md) matters only for new data on an old path. Leaving out the window of one day, it knew 257 of 259 sound nights
 for later ones. Given each of those nights in the wrong order, it took one for later: the night on which the new market arrived. Where edges have times, those decide first.
 
 ## Measured again
@@ -40,7 +40,7 @@ The sketch knew 256 of the 259 sound nights for later ones, and took none in the
 
 ## Imprints, and backfills without times
 
-We ran the same chains again with [the imprints](bug-r8-replaced-ids-were-published.md) and [the test for a backfill](bug-r24-a-backfill-became-current.md), and eight more: Online Retail with windows of 3 and 90 days,
+We ran the same chains again with [the imprints](bugs/r8-replaced-ids-were-published.md) and [the test for a backfill](bugs/r24-a-backfill-became-current.md), and eight more: Online Retail with windows of 3 and 90 days,
 both shops with a node for each order, the new products and the new market without times, and the outside recorder's market. **Of 379 nights, none was held that had passed before.** The imprints held none even with no usual share to go by.
 Dates were ignored in the test for a backfill.
 
@@ -65,7 +65,7 @@ None was when 5% of the rows got another row's target. We made each of these 66 
 
 ## After the mends of backfills and refreshes
 
-We ran seventeen chains after [c1](bug-c1-an-undated-table-excused-a-backfill.md) to c8 and [n1](bug-n1-deleted-rows-excused-a-backfill.md) to [n5](bug-n5-a-dated-table-excused-a-backfill.md), and judged the same facts
+We ran seventeen chains after [c1](bugs/c1-an-undated-table-excused-a-backfill.md) to c8 and [n1](bugs/n1-deleted-rows-excused-a-backfill.md) to [n5](bugs/n5-a-dated-table-excused-a-backfill.md), and judged the same facts
 by the rules before and after them. A held night was promoted. **Of 230 nights, the new rules held none that the old ones passed.** The wrecks and the backfills above were not given again.
 
 | Chains | Nights judged | Held before | Held now |

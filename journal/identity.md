@@ -61,7 +61,7 @@ may be there from before. In a test with a quota of 8 MiB, writes of 1 MiB raise
 
 ## What remains
 
-- The rules for resuming have since changed, and commits now wait for the witnesses: see [x7](bug-x7-snapshot-of-a-stopped-machine.md).
+- The rules for resuming have since changed, and commits now wait for the witnesses: see [x7](bugs/x7-snapshot-of-a-stopped-machine.md).
 - A snapshot that includes the machine's memory resumes a running etcd, which nothing checks.
 - Two stores in different folders of one physical disk cannot be told from two machines. A local cluster relies on that.
 - A store with no stamp goes to the first catalog that writes to it. If that is the wrong one, nothing is deleted,

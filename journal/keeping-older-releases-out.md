@@ -1,6 +1,6 @@
 # Keeping older releases out of a home
 
-**The problem.** One forgotten job of 0.4 [deleted the current run](bug-op1-an-old-run-deleted-the-current-refresh.md). No release looked for a version in a home, and released code cannot be changed.
+**The problem.** One forgotten job of 0.4 [deleted the current run](bugs/op1-an-old-run-deleted-the-current-refresh.md). No release looked for a version in a home, and released code cannot be changed.
 
 **The rule from now on.** A home states a format, and a release with a lower one refuses it. The next release that needs this raises `FORMAT`, and nothing else.
 
@@ -32,4 +32,4 @@ A gateway of 0.4 that starts while that key is there says "no" to every commit, 
 
 Setting the key at a node's first write would break an upgrade that goes one machine at a time. So the leader sets it, once no gateway that answers is older, the next run needs no other version, and most workers or all nodes are upgraded.
 
-The restores of 0.4, and the commits of 0.2 and 0.3, [needed more](bug-uc8-older-releases-got-past-the-fence.md).
+The restores of 0.4, and the commits of 0.2 and 0.3, [needed more](bugs/uc8-older-releases-got-past-the-fence.md).

@@ -13,7 +13,7 @@
 **The choice.** `published/filter_rule.py` judges rows for the client, the fleet and the server, and the server's own rules are deleted.
 A bad row is refused as in a run's input. The client of a table reads about a million exclusions, so small mistakes show at once, and a step of the table judges all of them before a list is written.
 
-This undoes [ya3](bug-ya3-a-null-froze-the-stock.md) in part: a null in a stock list is again refused, unless `--max-bad-rows` allows it. A null is often an id that a cast has lost.
+This undoes [ya3](bugs/ya3-a-null-froze-the-stock.md) in part: a null in a stock list is again refused, unless `--max-bad-rows` allows it. A null is often an id that a cast has lost.
 A failed writer's message is never skipped, since it stands for all the rows that did not come. Among string ids it is a line that the run lacks, and is told by its words.
 
 ## A list that is cut at the end of a row

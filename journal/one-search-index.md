@@ -46,7 +46,7 @@ A query watches its best 150, and scans four times as many cells if too many of 
 | **1, 3, 6 of 150** | .996, 0.6% | .996, 29% |
 | 1 of 150, then 1 of 50 | .996, 1.2% | .986, 8% |
 
-Watching 100 lost a neighbour of the best seller in [c4](bug-c4-the-index-missed-scattered-answers.md)'s test. The last rule gave .947 for similar nodes of the sparse graph with a fifth in stock.
+Watching 100 lost a neighbour of the best seller in [c4](bugs/c4-the-index-missed-scattered-answers.md)'s test. The last rule gave .947 for similar nodes of the sparse graph with a fifth in stock.
 A first limit on the rounds stopped at 262,000 nodes among 7.8 M sparse products, and found .93. The limit of 16 M finds .99 there, in a median of 30 ms after `preload`; c4's rule found .97 in 411 ms on a like graph.
 A sparse run of version 0.4 has coarse cells, so nearly every query scans it all, in 18 ms.
 

@@ -1,6 +1,6 @@
 # One upgrade, which moves and mends
 
-**The problem.** Seven open bugs came of old releases. Three needed a live 0.3 beside this version ([uc8](bug-uc8-older-releases-got-past-the-fence.md), [qc3](bug-qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), and a rolling upgrade in au4 and zb4). Three came of old *records* (rb8, yb4, qc4), which shutting out does not cure. Each had been patched where it showed: in the ledger, the exporter, the leader and the submission.
+**The problem.** Seven open bugs came of old releases. Three needed a live 0.3 beside this version ([uc8](bugs/uc8-older-releases-got-past-the-fence.md), [qc3](bugs/qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), and a rolling upgrade in au4 and zb4). Three came of old *records* (rb8, yb4, qc4), which shutting out does not cure. Each had been patched where it showed: in the ledger, the exporter, the leader and the submission.
 
 **The rule.** A home of 0.4 or earlier is refused until `graphquilt upgrade`. One of 0.5 is converted as it is read, and mended by the first write. The command is the same two steps, shutting out and mending, so a kill between them leaves what looks like a home of 0.5.
 

@@ -16,7 +16,7 @@ The count showed that a continued night's halo was 30 of the 72 bytes an edge at
 | No halo: every round gathers it | Three more gathers, each an eighth of the night's bytes |
 | **Stash it on the task's own disk. A reader that misses it gathers it again** (130f2522) | The driver knows nothing of its loss, nothing is sent, and a disk that is short of room does without |
 
-Last night's vectors would suit that too, but [no step after training may need the last run](bug-d12-a-late-loss-of-last-night.md).
+Last night's vectors would suit that too, but [no step after training may need the last run](bugs/d12-a-late-loss-of-last-night.md).
 
 ## Eight machines: it did not fit
 

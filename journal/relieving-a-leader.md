@@ -22,7 +22,7 @@ Without that, a standby whose own machine lost large packets, and had so stopped
 **In an outage** of the workers, or of the stores while the driver itself needs them, each coordinator tries once. One that was relieved tries again after five minutes, then ten, and so on,
 since the last to try may be the sick one. By arithmetic, two coordinators change the leader four times before the run gives up. The lost time is added up in the catalog, so that takes an hour as before.
 
-It also relieves a leader that [lacks most workers](bug-p1b-leader-with-few-workers.md) or [loses packets](bug-p1e-lossy-machine.md), and is quicker with one that [lacks the stores or its scheduler](bug-p1d-waits-in-series.md).
+It also relieves a leader that [lacks most workers](bugs/p1b-leader-with-few-workers.md) or [loses packets](bugs/p1e-lossy-machine.md), and is quicker with one that [lacks the stores or its scheduler](bugs/p1d-waits-in-series.md).
 
 ## What we ran
 
@@ -40,6 +40,6 @@ All on a machine with three to four times as many busy processes as cores, and w
 
 - Needless changes of leader in such an outage. Each restarts the workers' processes.
 - If an outage leaves a sick coordinator leading, the run waits up to five minutes more, or longer after a long outage.
-- [A driver's own job](bug-p1c-slow-job-relieves-a-sound-leader.md) that is blocked without an error is noticed only after 15 minutes.
+- [A driver's own job](bugs/p1c-slow-job-relieves-a-sound-leader.md) that is blocked without an error is noticed only after 15 minutes.
 - A commit every 3 s, five reads a second more from each standby, and a connection to each scheduler every 2 s.
 - Three new keys in the catalog, and a field in the leader's claim. Older versions ignore them.

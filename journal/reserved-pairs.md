@@ -1,8 +1,8 @@
 # Reserved pairs: a score that needs no memory
 
 **Problem.** A run handed on a record of pairs, so that the next would not be scored on what had been trained. Three wrong answers came of that, each with an expected failure:
-a pair that left and returned was scored as new ([k12](bug-k12-old-pairs-were-scored-as-the-newest.md)), an erased pair's hash stayed ([k15](bug-k15-erased-pairs-stayed-in-the-record.md)),
-and one lost blob ended the scores ([l10](bug-l10-one-lost-blob-ended-the-scores.md)). The first two cannot both be mended by any record: whatever recognises a returning pair also answers a guess.
+a pair that left and returned was scored as new ([k12](bugs/k12-old-pairs-were-scored-as-the-newest.md)), an erased pair's hash stayed ([k15](bugs/k15-erased-pairs-stayed-in-the-record.md)),
+and one lost blob ended the scores ([l10](bugs/l10-one-lost-blob-ended-the-scores.md)). The first two cannot both be mended by any record: whatever recognises a returning pair also answers a guess.
 
 **The design.** A pair whose hash is under a threshold is never trained on, and only such pairs score a continued night. A run hands on the threshold alone.
 
@@ -46,7 +46,7 @@ We expected the score to stay a forecast of the mean over customers. It is neare
 | Retail | .067 | .080 | .121 |
 | Beauty | .178 | .162 | .158 |
 
-We also considered a bit for each node that says it has never lost an edge. A node that leaves altogether and returns defeats it, and [in a window it soon leaves nobody to test](bug-k12-old-pairs-were-scored-as-the-newest.md).
+We also considered a bit for each node that says it has never lost an edge. A node that leaves altogether and returns defeats it, and [in a window it soon leaves nobody to test](bugs/k12-old-pairs-were-scored-as-the-newest.md).
 
 ## Earlier versions
 

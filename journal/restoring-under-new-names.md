@@ -1,6 +1,6 @@
 # Restoring under new names
 
-**The problem.** A folder or a bucket was restored by copying. A deletion that was [already on its way](bug-g23-late-sweep-in-a-bucket.md) then took the blobs of a run that the restored catalog needed,
+**The problem.** A folder or a bucket was restored by copying. A deletion that was [already on its way](bugs/g23-late-sweep-in-a-bucket.md) then took the blobs of a run that the restored catalog needed,
 and two late deletions took both objects of a commit. Two tests were expected to fail.
 
 ## The options
@@ -13,7 +13,7 @@ and two late deletions took both objects of a commit. Two tests were expected to
 | Set aside, check, and only then delete | **Safe** | There is no rename. Copy and delete still ends in a plain delete |
 | Restore under new names | **Safe** | **Safe** |
 
-None was timed, since they differ in what they allow. A bucket needs the last, since [no client can recall a late request](bug-kn19-the-runbook-restored-a-bucket-by-hand.md).
+None was timed, since they differ in what they allow. A bucket needs the last, since [no client can recall a late request](bugs/kn19-the-runbook-restored-a-bucket-by-hand.md).
 
 ## Generations
 

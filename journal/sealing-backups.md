@@ -30,7 +30,7 @@ A backup by 0.4 has no seal, verified or not.
 
 ## A bucket that is copied back (kn19)
 
-A deletion names an object, and the copy puts the same bytes under that name. [The store cannot tell them apart](bug-kn19-the-runbook-restored-a-bucket-by-hand.md#a-third-attempt), and none of our code need run before the request arrives. So unless every blob is always stored twice, that object can go.
+A deletion names an object, and the copy puts the same bytes under that name. [The store cannot tell them apart](bugs/kn19-the-runbook-restored-a-bucket-by-hand.md#a-third-attempt), and none of our code need run before the request arrives. So unless every blob is always stored twice, that object can go.
 The data is still in the copy's source, though. It is lost only if the bucket passes first, and the user lets the source go. That could happen in two ways: a reader passed before `verify`, and `verify` passed without spares once the copying had removed `deleting/`.
 
 | Option | Why not |

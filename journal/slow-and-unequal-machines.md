@@ -37,4 +37,4 @@ In a simulation, the slow machine only ever ran its first partition, because the
 On 240 machines the longest sound task took two to three medians, and the limit was two. It is now twice the 90th percentile. The dry run, whose tasks differ little, races nothing on a quiet machine. A real fleet was not measured.
 
 The winner of a race waited up to 5 s for the loser, so that their results could be compared. It still does if the duplicate wins. A duplicate that loses is at least a second behind, and gets a tenth of one.
-So fewer results are compared by chance. That brought [an old bug](bug-d2-a-disputed-result.md) back, and [was undone](checking-zones-and-the-server.md).
+So fewer results are compared by chance. That brought [an old bug](bugs/d2-a-disputed-result.md) back, and [was undone](checking-zones-and-the-server.md).

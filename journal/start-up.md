@@ -6,7 +6,7 @@ A timeline on the Xeon showed these in series: pandas 0.5 s, the command's impor
 | Change | Gain by itself, on the Xeon |
 |---|---|
 | The fork server starts before the command imports Numba | It starts 0.6 to 0.8 s sooner |
-| Only the fork server loads all the kernels | 0.3 CPU s. Compiling now follows the submission, so a deadline counts it, which mends [x3b](bug-x3b-the-lock-for-compiling.md) |
+| Only the fork server loads all the kernels | 0.3 CPU s. Compiling now follows the submission, so a deadline counts it, which mends [x3b](bugs/x3b-the-lock-for-compiling.md) |
 | Task processes cannot import pandas or SciPy, which Arrow and Numba otherwise load | 0.3 s in each task process, and 0.2 s in the fork server |
 | No garbage collection while the fork server loads | Within the noise |
 | `scripts/setup` writes bytecode | 0.3 s a process where `PYTHONDONTWRITEBYTECODE` is set |

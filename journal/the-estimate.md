@@ -115,4 +115,4 @@ at 1 Gbit/s. The fleet's 5.3 µs was fitted, and is a compromise: that night alo
 
 No row is a prediction. The warnings now begin beyond 60 machines and 4 B edges, because the full size has not run on this version.
 
-The older rows have since [come back, with rows for one machine](bug-e1-plan-on-one-machine.md).
+The older rows have since [come back, with rows for one machine](bugs/e1-plan-on-one-machine.md).

@@ -60,7 +60,7 @@ A tail is compared with a *fellow* from its own partition. A random node would n
 fellow. A cosine of 0.9 now counts as a hit. A failure here is not retried, since the stitch is pure and only a bug or a bad machine can cause one.
 So a partition gets the benefit of one standard error, which the table leaves out. Of 630 runs of awkward shapes, fresh, continued and incremental, none was refused, and the worst scored .61.
 
-**What it cannot see.** (Since then, [each round of the stitch](bug-m7-published-untested.md) has a test that does.) A rotation of a partition with under 32 probes that leave it, which harms few edges. Any damage among the leaves of
+**What it cannot see.** (Since then, [each round of the stitch](bugs/m7-published-untested.md) has a test that does.) A rotation of a partition with under 32 probes that leave it, which harms few edges. Any damage among the leaves of
 huge stars, or where every node has over 128 arcs. Damage to a small part of a partition. A partition whose vectors are all alike, if under 32 probes
 leave it, because a cosine of 0.9 counts as a hit.
 

@@ -3,7 +3,7 @@
 Only the record of each store's mount is left of this design: see [losses by name](losses-by-name.md).
 
 **The problem.** Two stores that started before their volumes were mounted said "missing", like two new machines. Their blobs were then surely lost,
-and a night did without part of the last one. [The earlier fixes](bug-s5b-vanished-volume.md) gathered evidence on the store's own machine, and failed where it had none.
+and a night did without part of the last one. [The earlier fixes](bugs/s5b-vanished-volume.md) gathered evidence on the store's own machine, and failed where it had none.
 
 **The wrong guess** was that the two cases must be told apart. They cannot be, and need not be. A replaced store must join and be filled, and so may one whose volume is late.
 What must not happen is that the empty folder answers *for the old disk*.

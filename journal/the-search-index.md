@@ -37,7 +37,7 @@ with 2.05 M, and "market" is `synth` at 300 M edges with 3.8 M. The second figur
 
 ## What it gives
 
-These figures are from before [c4](bug-c4-the-index-missed-scattered-answers.md), since which a search reads more, finds more and takes longer.
+These figures are from before [c4](bugs/c4-the-index-missed-scattered-answers.md), since which a search reads more, finds more and takes longer.
 
 `python -m benchmarks search`, 300 sources for each pair of types, on a busy machine. Gowalla itself is small enough to be searched exactly.
 

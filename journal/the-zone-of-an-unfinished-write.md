@@ -1,7 +1,7 @@
 # The zone of an unfinished write is what the nearest rows leave open
 
 **The problem.** The missing parts of a write may have any time of the day that its path names, and the path does not say in which zone.
-Taking UTC whenever the rows fitted it lost rows of a table east of UTC ([za4](bug-za4-todays-write-refused-last-night.md)). Knowing only UTC refused lakes of hours, or of New York's days ([ze2](bug-ze2-a-write-after-the-window-refuses-the-run.md)).
+Taking UTC whenever the rows fitted it lost rows of a table east of UTC ([za4](bugs/za4-todays-write-refused-last-night.md)). Knowing only UTC refused lakes of hours, or of New York's days ([ze2](bugs/ze2-a-write-after-the-window-refuses-the-run.md)).
 
 **The choice.** Keep every real zone in which the parts, and the nearest whole files, lie within the day or the hour of their paths. The write is excused only if it is outside the window in all of them.
 If none fits, as with late rows, or no whole file lies within two days, every zone counts.

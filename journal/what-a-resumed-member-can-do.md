@@ -1,7 +1,7 @@
 # What a member that is resumed with its memory can still do
 
-**The problem.** Four weaknesses of [the catalog](a-quorum-of-marks.md) were known, two of which lose commits. Each got a second attempt, since [the proof for kn15](bug-kn15-an-empty-machine-vouched-for-a-snapshot.md) had turned out to be wrong.
-None was mended then. [K3](bug-k3-a-resumed-leader-overwrote-the-last-copy.md) has been since, and [any fourth machine](bug-x7-kn16-only-stores-were-witnesses.md) is now a witness.
+**The problem.** Four weaknesses of [the catalog](a-quorum-of-marks.md) were known, two of which lose commits. Each got a second attempt, since [the proof for kn15](bugs/kn15-an-empty-machine-vouched-for-a-snapshot.md) had turned out to be wrong.
+None was mended then. [K3](bugs/k3-a-resumed-leader-overwrote-the-last-copy.md) has been since, and [any fourth machine](bugs/x7-kn16-only-stores-were-witnesses.md) is now a witness.
 
 ## Four members lose a commit only with a second fault (K3)
 
@@ -27,7 +27,7 @@ Three members with stores apart have only B. The second fault there is that B is
 | Way to mend it | Why not |
 |---|---|
 | Tell etcd to take no database | That is also how a member that lags catches up |
-| Refuse it at the peer port | The proxy passes encrypted bytes. [That was tried](bug-x7d-a-snapshot-with-memory.md) |
+| Refuse it at the peer port | The proxy passes encrypted bytes. [That was tried](bugs/x7d-a-snapshot-with-memory.md) |
 | Keep a hard link to the database that etcd replaces | Not built. It would have to be renewed before each mark that follows a sound replacement or a defragmentation, and a restore reads logs alone. This is the way to go on |
 
 ## Three machines (x7d)

@@ -53,7 +53,7 @@ On the market, the largest process grew from 0.73, 0.74 and 0.89 GB to 1.34, 1.3
 ## From e2e021fd to 8f017d58
 
 These are medians of three alternating runs of each commit, on an idle AMD EPYC of 32 cores, with nights 0 and 1 of `synth --edges 20e6`. No fix was timed by itself.
-The refresh does more to [forget](bug-ni1-a-refresh-kept-erased-purchases.md). The cluster has eight workers and four stores on that machine, and the bucket is a local server.
+The refresh does more to [forget](bugs/ni1-a-refresh-kept-erased-purchases.md). The cluster has eight workers and four stores on that machine, and the bucket is a local server.
 
 | | Before | After |
 |---|---|---|

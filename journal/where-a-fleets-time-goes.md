@@ -67,7 +67,7 @@ Smaller tasks would, but their requests grow with their square. Even with no idl
 ## Permits
 
 Each task that trains asks a quorum of the catalog whether it may, on new connections. That cost every gateway 5 ms a task. With 240 tasks at once, `train` took 8.4 s where its work took 2.5, and the full size has a thousand at once.
-From 32 workers on, a task asks one member, which still asks a majority of etcd, and callers share that read. Only a refusal goes to the quorum. That broke a promise, and [was taken back](bug-kn14-one-member-permitted-a-saved-partition.md).
+From 32 workers on, a task asks one member, which still asks a majority of etcd, and callers share that read. Only a refusal goes to the quorum. That broke a promise, and [was taken back](bugs/kn14-one-member-permitted-a-saved-partition.md).
 A permit that holds for some seconds would need no read at all, but the driver would have to hold back receipts for as long.
 
 ## 240 machines again: 2.7

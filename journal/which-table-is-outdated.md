@@ -1,6 +1,6 @@
 # Which table is outdated
 
-Three fixes of the rule for [one old table beside today's others](bug-n5-a-dated-table-excused-a-backfill.md) each caused a bug. So `tests/runs/test_stale_logs.py` now has the scenes side by side.
+Three fixes of the rule for [one old table beside today's others](bugs/n5-a-dated-table-excused-a-backfill.md) each caused a bug. So `tests/runs/test_stale_logs.py` now has the scenes side by side.
 Each is drawn with 1 to 12 runs a day, a young or an old home, refreshes or full nights, a window or all history, edges that recur or not, dates by the day or the second, and placeholders.
 
 | Scenes | Judged wrongly before, of 100 | Now, of 200 |
@@ -30,4 +30,4 @@ Each night was judged by these two rules alone, as if in an old home, on a secon
 | The shops | 4,752 | 30 | 0 |
 | The shops, with one table four days old | 624 | 516 | 624 |
 
-These counts are from before [n15](bug-n15-a-live-table-older-than-its-window.md) and [n16](bug-n16-hourly-runs-and-an-old-file.md), which added four scenes.
+These counts are from before [n15](bugs/n15-a-live-table-older-than-its-window.md) and [n16](bugs/n16-hourly-runs-and-an-old-file.md), which added four scenes.

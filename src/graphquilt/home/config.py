@@ -44,7 +44,7 @@ class Config(Frozen):
     keep_runs: int = Field(default=3, ge=1, description="Published runs that retention keeps.")
     # Keeps a replaced run for a reader that may not write, and so cannot hold it; the gain was not measured.
     # Off, except in a bucket whose `keep_runs` is not lowered, because the runs take room. Set it if such
-    # readers outlast `keep_runs`. See journal/bug-g21-a-reader-that-cannot-write.md.
+    # readers outlast `keep_runs`. See journal/bugs/g21-a-reader-that-cannot-write.md.
     keep_hours: float | None = Field(default=None, ge=0, description="How long a replaced run stays as well.")
     hold_hours: float = Field(
         default=HOLD_HOURS, ge=0, le=HOLD_HOURS, description="How long a run stays for a silent reader."

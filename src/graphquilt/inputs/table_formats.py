@@ -35,7 +35,7 @@ from graphquilt.storage.object_stores import is_object_url, refusal, without_rep
 
 # Lets a table be read whose files lie elsewhere; the gain was not measured. Unset, because a table's log
 # could then name any file there. Set it only to folders that the table's writers may read. See
-# journal/bug-x1-iceberg-runs-code.md.
+# journal/bugs/x1-iceberg-runs-code.md.
 TRUSTED_VARIABLE = "GRAPHQUILT_TABLE_FOLDERS"
 """Folders or URLs, with commas between them, in which a table's files may lie besides its own folder."""
 _DELTA_OPTIONS = {"allow_http": "true", "timeout": "7d", "read_timeout": "30s"}

@@ -44,7 +44,7 @@ _ENTRIES_AT_ONCE: Final = 262_144
 class Router:
     """Chooses the cells that promise a query most: the cosine with their centre, plus their highest bias.
 
-    A query meets every centre. See journal/bug-k17-groups-of-centres-hid-the-best.md.
+    A query meets every centre. See journal/bugs/k17-groups-of-centres-hid-the-best.md.
     """
 
     def __init__(self, centres: U8, top_biases: F32) -> None:
