@@ -1,6 +1,63 @@
 # What the new night costs
 
-The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.64 of the CPU time, and sends about as many bytes as before.** Only the hour met its target.
+The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.44 of the CPU time, and sends 0.75 of the bytes.** The fresh night and the hour met their targets, and the usual night did not.
+
+| Over e68a9a18's | Target | Measured |
+|---|---|---|
+| The third night's CPU time | 0.35 | 0.44 |
+| A fresh night's CPU time | 0.85 | 0.83 |
+| An hour by `--incremental`, over the old night | 0.03 | 0.004 |
+| The third night's bytes, where the workers are the stores | 0.3 | 0.75 |
+| The third night's wall time on slow links | 0.35 | 0.80 |
+
+The new version is acd9ba1e. The two took turns, three times each, on an otherwise idle AMD EPYC of 32 virtual cores. Each had run a small lake beforehand, to compile its kernels, and no run was discarded.
+A cell has the three runs in their order, with the median in bold. Ratios are of medians. Barriers, bytes with separate stores, and the mean of nights 2 to 31 were not measured this time.
+
+## CPU time
+
+The lake of 88 M rows and the commands are those of [the earlier measurement](#the-earlier-measurement).
+
+| | e68a9a18 | New | Ratio |
+|---|---|---|---|
+| Fresh, CPU s | 1097, **981**, 926 | 850, 800, **817** | 0.83 |
+| Second, CPU s | 949, **880**, 855 | 426, **412**, 409 | 0.47 |
+| Third, CPU s | 855, 816, **818** | 368, **360**, 355 | 0.44 |
+| The hour, CPU s | 591, 567, **588** | **3.5**, 3.5, 3.4 | 0.006 |
+| Fresh, wall s | 57.3, **45.7**, 43.0 | 41.4, 38.8, **39.8** | 0.87 |
+| Second, wall s | 41.6, **37.4**, 37.2 | 23.1, **22.6**, 22.0 | 0.60 |
+| Third, wall s | 38.1, **35.9**, 35.9 | 22.0, 21.7, **21.9** | 0.61 |
+| The hour, wall s | 29.4, 27.8, **28.6** | **3.5**, 3.6, 3.5 | 0.12 |
+| The third night's own recall, in every run | .2315 | .2319 | 1.00 |
+
+The fresh night's margin is thin: its three pairs give 0.77, 0.82 and 0.88, and the host was busy during the first old run.
+
+| Median CPU s | Index | Cut | Pack | Train | Stitch | Publish |
+|---|---|---|---|---|---|---|
+| Third, e68a9a18 | 125 | 18 | 65 | 30 | 412 | 145 |
+| Third, new | 81 | 3 | 69 | 18 | 99 | 66 |
+| Fresh, e68a9a18 | 366 | 37 | 65 | 63 | 271 | 137 |
+| Fresh, new | 329 | 33 | 57 | 54 | 244 | 60 |
+
+The third night takes 4.1 µs a row, where the old one took 9.3. That is nearly four times the limit of 1.1 that is estimated below. The target needs 74 s less, and packing has gained nothing yet.
+
+## Bytes, and slow links
+
+Both ran the new version's `benchmarks links --edges 6e6 --machines 16 --partitions 64 --held-from 2`. So the links were held to 125 Mbit/s on the third night alone.
+
+| | e68a9a18 | New | Ratio |
+|---|---|---|---|
+| Third, wall s | 50.9, **44.4**, 42.2 | **35.3**, 34.0, 37.0 | 0.80 |
+| Third, tasks' CPU s | 117, **106**, 101 | **67**, 66, 79 | 0.63 |
+| Fresh, bytes an edge | **538**, 540, 537 | 596, 598, **597** | 1.11 |
+| Second, bytes an edge | 422, 432, **425** | **355**, 361, 354 | 0.84 |
+| Third, bytes an edge | 434, **421**, 410 | **317**, 317, 317 | 0.75 |
+| Third, peak disk in bytes an edge | **400**, 398, 400 | **745**, 745, 738 | 1.86 |
+
+**The disk's peak has nearly doubled,** with each version's default number of copies. A partition here has under 100,000 rows, so more arcs are cut than in production, and a task's fixed costs weigh more.
+
+## The earlier measurement
+
+All that follows is history. The night then took 0.64 of the CPU time, and sent about as many bytes as before. Twins have been removed since.
 
 | Over e68a9a18's | Target | Measured |
 |---|---|---|
@@ -15,7 +72,7 @@ The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.64
 The two versions took turns, three times each, on an otherwise idle AMD EPYC of 32 virtual cores. The kernels were compiled beforehand, and no run was discarded.
 A cell has the three runs in their order, with the median in bold. Ratios are of medians.
 
-## CPU time
+### CPU time
 
 The new version is dbb82d82. Both read one `synth --lake --edges 100e6 --night 3 --hour 1`, which e68a9a18 made, through `graphquilt run` in a new home on one machine.
 The nights have `--window 26d` and the run ids 2026-01-01 to 2026-01-03, and 88 M rows each. The hour adds `--date 2026-01-04T01:00 --window 625h --incremental`.
@@ -44,7 +101,7 @@ CPU time is that of the command and all its children. The host's own count was 1
 Only the last is counted from a core's peak rates, so the sum is more this design's floor than the hardware's. The old night's arithmetic gave 1.25.
 The third night takes 5.8 µs with all 32 virtual cores busy, or five times the limit. The old one took 9.1.
 
-## Bytes, and slow links
+### Bytes, and slow links
 
 The new version is 641919b4. Both used the new version's benchmarks, on a lake of 10 M rows in 64 partitions. The two benchmarks ran at once, on 12 and 20 cores.
 
@@ -75,7 +132,7 @@ We gave each run 180 s, which **cut off all six third nights.** Twins and the ke
 
 A partition here has only 155,000 rows, so more arcs are cut than in production, and a task's fixed costs weigh more. The mean of nights 2 to 31 was not measured.
 
-## Barriers
+### Barriers
 
 `benchmarks chain --edges 10e6` ran once, on another machine, for the new version alone. A fresh night has 44 barriers and 352 bytes a row, and the third has 19 and 201.
 The manual's figures, from 7a49ca97, were 44 and 304, and 21 and 207.
