@@ -199,3 +199,9 @@ Do machines of two cores, 8 GiB and 24.7 GB of free disk hold 80 M rows each for
 - **The second night filled every disk in `last_stitch`, and stalled.** We ended it after some minutes, so the third night and its crash were not run. [Two causes are mended](what-gives-way-on-full-disks.md), and whether it now fits is unproven.
 
 So 300 bytes of disk an edge are too few for the defaults. The 192 machines above used about 700, with UUIDs, two runs and room to spare.
+
+## The largest lake that fits
+
+**The questions.** Do the mended stores hold a heavy load for three nights, with three copies? Twelve machines of two cores answer that, and rehearse the third night's crashes and the loss of two disks.
+Then, at that load on as many machines as we can pay for: does this version finish a fresh night, the next, and a third with crashes and two disks destroyed together, with no wrong answer to a reader and no lost blob?
+No continued night has run above 1.3 B rows, and one machine has neither the disk nor the number of stores to show what breaks there.
