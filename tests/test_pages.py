@@ -82,10 +82,10 @@ def test_the_readme_recommends_from_each_customers_own_aisle(tmp_path):
 
 
 def test_the_readme_is_short():
-    """No known issue may be left out for want of room, so they are not counted."""
-    sections = (ROOT / "README.md").read_text().split("\n## ")
-    counted = [section for section in sections if not section.startswith("Known issues")]
-    assert len("\n## ".join(counted).split()) < 900
+    readme = (ROOT / "README.md").read_text()
+    assert len(readme.split()) < 1000
+    others = [section for section in readme.split("\n## ") if not section.startswith("Known issues")]
+    assert len("\n## ".join(others).split()) < 900
 
 
 def test_every_example_in_the_tutorial_runs(tmp_path):

@@ -11,7 +11,7 @@ class BugShownError(Exception):
 
 
 def open_bug(bug: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(raises=BugShownError, strict=True, reason=f"{bug} is a known issue in README.md")
+    return pytest.mark.xfail(raises=BugShownError, strict=True, reason=f"{bug} is in docs/known-issues.md")
 
 
 @contextmanager

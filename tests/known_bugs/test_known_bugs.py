@@ -88,7 +88,7 @@ def outcomes(
 
 
 @pytest.mark.timeout(0)  # Each script has its own limit.
-@pytest.mark.xfail(raises=BugShownError, strict=True, reason="a known issue in README.md")
+@pytest.mark.xfail(raises=BugShownError, strict=True, reason="it is in docs/known-issues.md")
 @pytest.mark.parametrize("bug", OPEN)
 def test_an_open_bug(bug: str, outcomes: dict[str, Future[Outcome]]) -> None:
     if reason := namespaces.what_is_missing(OPEN[bug]):
@@ -100,12 +100,13 @@ def test_every_open_bug_has_one_script() -> None:
     assert [bug for bug in OPEN if len(list(SCRIPTS.glob(f"{bug}_*.py"))) != 1] == []
 
 
-def test_the_readme_names_exactly_the_bugs_that_have_an_expected_failure() -> None:
+def test_the_known_issues_name_exactly_the_bugs_that_have_an_expected_failure() -> None:
     here = Path(__file__).parent
     tests = "".join(file.read_text() for file in here.glob("test_*.py"))
     expected = {*OPEN, *re.findall(r'open_bug\("(\w+)"\)', tests)}
-    issues = (here.parents[1] / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    assert set(re.findall(r"(?<=[( ])[a-z]{1,2}\d+(?=[,)])", issues)) == expected
+    worst = (here.parents[1] / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    others = (here.parents[1] / "docs/known-issues.md").read_text()
+    assert set(re.findall(r"(?<=[(` ])[a-z]{1,2}\d+(?=[,)`])", worst + others)) == expected
 
 
 @pytest.mark.parametrize(
