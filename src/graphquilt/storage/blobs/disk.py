@@ -316,9 +316,10 @@ class Disk:
         return time.time()
 
     def room(self) -> tuple[int, int]:
-        """How many more bytes of blobs it would take, and the size of its file system."""
+        """How many more bytes of blobs it would take, and its file system's size without reserved blocks."""
         usage = shutil.disk_usage(self.root)
-        return usage.free - min(_RESERVE_BYTES, usage.total // 5), usage.total
+        total = usage.used + usage.free
+        return usage.free - min(_RESERVE_BYTES, total // 5), total
 
     def _check_room(self, size: int) -> None:
         free, total = self.room()

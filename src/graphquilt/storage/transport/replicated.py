@@ -199,10 +199,10 @@ class ReplicatedBlobs(Blobs):
         here = self._here
         assert here
         with suppress(OSError, UnavailableError):
-            total, _, free = shutil.disk_usage(here.root)
+            _, used, free = shutil.disk_usage(here.root)
             needed = _ROOM_TO_STASH * blob.ref.size
             if not is_scratch(blob.ref.space):  # It will still be there at the night's peak.
-                needed = max(needed, min(4 * needed, total // 3))
+                needed = max(needed, min(4 * needed, (used + free) // 3))
             if free > needed:
                 _put_directly(here, blob, self._catalog_identity(), counts=here.name in self.nodes)
 
