@@ -149,7 +149,7 @@ def test_a_run_that_fails_with_another_queued_behind_it_makes_room_too(nights):
 
 
 def test_blobs_leave_room_for_the_catalog(nights, monkeypatch):
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=257 << 20))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(used=1 << 40, free=257 << 20))
     nights.blobs.put_sections("small", [bytes(1000)])
     with pytest.raises(UnavailableError, match="No space left"):
         nights.blobs.put_sections("large", [bytes(2 << 20)])
@@ -172,7 +172,7 @@ def test_the_embedded_catalog_gives_up_its_ballast_when_the_disk_is_full(tmp_pat
         return sum(file.stat().st_size for file in (tmp_path / "catalog").iterdir())
 
     usual = bytes_after_opening()
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(used=1 << 40, free=0))
     assert bytes_after_opening() == usual - (1 << 20)
 
 

@@ -19,10 +19,10 @@ def usage(_, folder=pathlib.Path(sys.argv[2])):
     others = folder.with_suffix(".taken")
     taken = int(others.read_text()) if others.exists() else 0
     taken += sum(file.stat().st_size for file in folder.glob("run/*"))
-    return types.SimpleNamespace(total=1_000_000, free=1_000_000 - taken)
+    return types.SimpleNamespace(total=9_000_000, used=taken, free=1_000_000 - taken)
 shutil.disk_usage = usage
 """
-"""It takes 800 kB of blobs, less the bytes that a file beside its folder names."""
+"""It takes 800 kB of blobs, less the bytes that a file beside its folder names. Most of it is reserved."""
 
 
 @pytest.fixture

@@ -17,7 +17,7 @@ from tests.storage.test_failing_disks import PATIENT
 
 FULL = """
 import shutil, types
-shutil.disk_usage = lambda _: types.SimpleNamespace(total=1 << 30, free=0)
+shutil.disk_usage = lambda _: types.SimpleNamespace(used=1 << 30, free=0)
 """
 
 
