@@ -15,13 +15,14 @@ nav:
       - Recommendations: recommendation.md
       - Fraud: fraud.md
   - Use: [input.md, reading.md, new-products.md, tables.md, serving.md, export.md, outputs.md, erasing.md, using-an-export.md, scoring.md]
-  - Operate: [deploying.md, spot.md, dated-lake.md, following.md, bucket.md, backups.md, upgrading.md, runs.md, production.md, runbook.md, zones.md, security.md]
+  - Operate: [deploying.md, spot.md, dated-lake.md, following.md, bucket.md, backups.md, upgrading.md, runs.md, checks.md, faults.md, production.md, runbook.md, zones.md, security.md]
   - Understand: [how-it-works.md, catalog.md, quality.md, Promises: promises.md, limits.md, known-issues.md]
   - Reference: [api.md, settings.md, glossary.md]
 
 # These are for contributors, who read them beside the source.
 exclude_docs: |
   formats.md
+  formulas.md
   the-plan.md
 
 validation:

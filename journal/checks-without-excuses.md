@@ -9,7 +9,7 @@ Some tests demanded opposite verdicts on the same bytes, so patching could not e
 
 ## The design
 
-A run is compared with the current run alone, by fixed limits, and exceptions are declared. [The rules](../docs/runs.md#when-a-run-is-held) fit on a screen.
+A run is compared with the current run alone, by fixed limits, and exceptions are declared. [The rules](../docs/checks.md) fit on a screen.
 
 A run with times keeps three samples, each chosen by a hash, so that they add up over splits and two runs choose alike.
 

@@ -1,4 +1,4 @@
-"""Whether a night looks wrong beside the run that it would replace. docs/runs.md lists the rules.
+"""Whether a night looks wrong beside the run that it would replace. docs/checks.md lists the rules.
 
 Each check takes the figures of those two runs alone, and yields a sentence for each that is out of bounds. It
 passes over figures that are not known yet, so the same checks serve while a run is under way and at its end.
