@@ -286,7 +286,7 @@ def test_a_relation_that_the_run_lacks_refuses_its_export_and_leaves_the_place_f
 
 def test_a_file_that_appears_meanwhile_refuses_the_export_and_is_left_alone(fleet, tmp_path):
     def before(task):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             (tmp_path / "out/mine").touch()
         return task
 
@@ -359,7 +359,7 @@ def test_repeating_a_rolled_back_run_does_not_deny_the_export_that_it_left(fleet
 
 def roll_back_during_the_mark(fleet, place, monkeypatch):
     def perform(blobs, task, perform=tasks.perform):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             fleet.ledger.roll_back("mon")
         return perform(blobs, task)
 
@@ -418,7 +418,7 @@ def test_no_mark_appears_after_a_rollback_wherever_its_writer_is_paused(fleet, p
 
 def test_a_rollback_stops_a_mark_at_a_place_that_the_run_was_given_earlier(fleet, place, tmp_path):
     def before(task):
-        if isinstance(task.action, tasks.Mark) and task.place == str(place):
+        if isinstance(task.action, tasks.Finish) and task.place == str(place):
             fleet.before = lambda task: task
             for later in ("second", "third"):
                 (tmp_path / later).mkdir()
@@ -444,7 +444,7 @@ def test_a_rollback_does_not_fail_an_export_that_was_asked_for_by_hand(fleet, pl
     rollbacks = [partial(rollback, Home(fleet.home), "mon")]
 
     def before(task):
-        if isinstance(task.action, tasks.Mark) and rollbacks:
+        if isinstance(task.action, tasks.Finish) and rollbacks:
             rollbacks.pop()()
         return task
 
@@ -567,7 +567,7 @@ def test_a_rollback_fails_while_a_mark_is_on_its_way_to_a_store_that_will_not_co
 
 def test_a_repeated_rollback_stops_a_mark_though_its_run_has_been_deleted(fleet, tmp_path):
     def before(task):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             with out_of_reach(tmp_path / "place"):
                 with pytest.raises(GraphquiltError, match="may yet be marked"):
                     rollback(Home(fleet.home), "mon")
@@ -593,7 +593,7 @@ def test_a_repeated_rollback_stops_a_mark_though_its_run_has_been_deleted(fleet,
 
 def test_every_later_rollback_fails_until_it_has_stopped_the_mark_of_a_deleted_run(fleet, tmp_path):
     def before(task):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             with out_of_reach(tmp_path / "place"):
                 with pytest.raises(GraphquiltError, match="may yet be marked"):
                     rollback(Home(fleet.home), "mon")
@@ -623,7 +623,7 @@ def test_every_later_rollback_fails_until_it_has_stopped_the_mark_of_a_deleted_r
 
 def test_the_fleet_stops_trying_to_mark_an_export_once_its_run_is_rolled_back(fleet, tmp_path, monkeypatch):
     def down_during_a_rollback(blobs, task, perform=tasks.perform):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             fleet.ledger.roll_back("mon")
             raise UnavailableError("the place is down")
         return perform(fleet.blobs, task)

@@ -23,7 +23,7 @@ def test_a_worker_whose_task_another_has_done_does_not_mark_the_next_export(flee
         write(place, name, *rest)
 
     def before(task):
-        if isinstance(task.action, tasks.Mark) and not late:
+        if isinstance(task.action, tasks.Finish) and not late:
             late.append(pool.submit(tasks.perform, fleet.blobs, task))
             assert paused.wait(120)
         elif isinstance(task.action, File) and late and not woken.is_set():
@@ -54,7 +54,7 @@ def test_a_twin_that_begins_after_the_end_marks_nothing(fleet, s3_url, monkeypat
     marks = []
 
     def before(task):
-        marks.extend([task.action] * isinstance(task.action, tasks.Mark))
+        marks.extend([task.action] * isinstance(task.action, tasks.Finish))
         return task
 
     monkeypatch.setattr(S3Store, "copy", refuse)

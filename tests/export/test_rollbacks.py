@@ -225,7 +225,7 @@ def test_a_repeated_rollback_of_an_older_runs_promotion_does_not_go_back_twice(f
     fleet.request("tue", tmp_path / "place", state="held")
     fleet.publish("wed")
     fleet.ledger.promote("tue")
-    fleet.before = lambda task: raising(LeaderDied)(task) if isinstance(task.action, tasks.Mark) else task
+    fleet.before = lambda task: raising(LeaderDied)(task) if isinstance(task.action, tasks.Finish) else task
     with pytest.raises(LeaderDied):
         fleet.end_due()
     shutil.rmtree(tmp_path / "place")
@@ -345,7 +345,7 @@ def test_a_rollback_after_a_restore_stops_the_paused_export_of_a_night(fleet, pl
     fleet.client.request_with(night, ExportOptions(place=place))
 
     def mark_and_die(task):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             restore_and_roll_back()
             tasks.perform(fleet.blobs, task)
             raise LeaderDied
@@ -362,7 +362,7 @@ def test_a_rollback_stops_an_export_that_began_just_before_a_restores_switch(
     fleet, place, tmp_path, monkeypatch, is_killed
 ):
     def stop_at_the_mark(task):
-        if isinstance(task.action, tasks.Mark):
+        if isinstance(task.action, tasks.Finish):
             paused.append(task)
             raise LeaderDied
         return task

@@ -61,6 +61,6 @@ def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path,
             reread = run(spec.model_copy(update={"cache": None}), blobs)
             assert all_that_is_packed(patched) == all_that_is_packed(reread)
             assert patched.summary["digest"] == reread.summary["digest"]
-        giants.append(patched.output("collect", 0, "nodes").tails.has(held.Mark.GIANT).any())
+        giants.append(patched.output("collect", 0, "nodes").tails.has(held.Flag.GIANT).any())
         previous, cache = patched.manifest, patched.leave_cache()
     assert set(np.diff(np.int8(giants))) == {-1, 0, 1}

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from graphquilt.method.recency import DAY, UNDATED
-from graphquilt.pipeline.index.stray_times import Marks, end_of_log
+from graphquilt.pipeline.index.stray_times import Milestones, end_of_log
 
 RANDOM = np.random.default_rng(0)
 YEAR = RANDOM.integers(365 * DAY, size=1_000_000)
@@ -35,7 +35,7 @@ WRONG = {
 
 def end_of(times, splits=7, **options):
     parts = np.array_split(np.random.default_rng(0).permutation(times), splits)
-    return end_of_log([Marks.of(part) for part in parts], **options)
+    return end_of_log([Milestones.of(part) for part in parts], **options)
 
 
 @pytest.mark.parametrize("name", SOUND)

@@ -32,7 +32,7 @@ _DEGREE_OF_A_LODGER = 2 * MOST_ARCS
 _OWNER_SHIFT = 6
 
 
-class Mark(IntEnum):
+class Flag(IntEnum):
     """What a node's shard tells the holders of its arcs. Each is one bit."""
 
     LOOSE = 1
@@ -67,32 +67,32 @@ def holders_of_slices(spec: RunSpec, heads: I64, times: I64) -> I32:
     return ((shards + (hashes(0, times) >> 1)) % count_holders(spec)).astype(np.int32)
 
 
-class Marked(Columns):
+class Flagged(Columns):
     handles: I64
-    marks: I32
-    """Each `Mark`, and above those 1 + the node's owner of last night."""
+    flags: I32
+    """Each `Flag`, and above those 1 + the node's owner of last night."""
 
     @classmethod
-    def of(cls, spec: RunSpec, nodes: I64, last_owners: I32, flags: dict[Mark, Mask]) -> "Marked":
-        marks = (last_owners + 1 << _OWNER_SHIFT) * spec.keeps_cut
-        for mark, is_set in flags.items():
-            marks |= is_set * np.int32(mark)
-        return cls(nodes, marks)
+    def of(cls, spec: RunSpec, nodes: I64, last_owners: I32, masks: dict[Flag, Mask]) -> "Flagged":
+        flags = (last_owners + 1 << _OWNER_SHIFT) * spec.keeps_cut
+        for flag, is_set in masks.items():
+            flags |= is_set * np.int32(flag)
+        return cls(nodes, flags)
 
     @classmethod
-    def received(cls, sent: "Shuffle[AnyMarked]") -> "Marked":
+    def received(cls, sent: "Shuffle[AnyFlagged]") -> "Flagged":
         """A shard sends local handles, since the receiver knows who sent them."""
         shards = len(sent.bounds) - 1
         senders = np.arange(shards).repeat(np.diff(sent.bounds))
-        return cls(handles.in_shard(sent.rows.handles, senders, shards), sent.rows.marks)
+        return cls(handles.in_shard(sent.rows.handles, senders, shards), sent.rows.flags)
 
-    def has(self, mark: Mark) -> Mask:
-        return np.asarray(self.marks & np.int32(mark) != 0)
+    def has(self, flag: Flag) -> Mask:
+        return np.asarray(self.flags & np.int32(flag) != 0)
 
     @property
     def last_owners(self) -> I32:
         """It is -1 for a new node, and for every node unless the cut is kept."""
-        return (self.marks >> _OWNER_SHIFT) - 1
+        return (self.flags >> _OWNER_SHIFT) - 1
 
     def homes(self, spec: RunSpec) -> I32:
         """Each node's partition until the vote: last night's, or else a random one."""
@@ -112,21 +112,21 @@ class Marked(Columns):
         return holders
 
 
-AnyMarked = TypeVar("AnyMarked", bound=Marked)
+AnyFlagged = TypeVar("AnyFlagged", bound=Flagged)
 
 
 class HeldNodes(ShardNodes):
     """The rows of a holder. Its `own` are its residents, by shard and rank, and then the other giants."""
 
-    marks: I32
+    flags: I32
 
     @cached_property
-    def marked(self) -> Marked:
-        return Marked(self.handles, self.marks)
+    def flagged(self) -> Flagged:
+        return Flagged(self.handles, self.flags)
 
     @property
-    def tails(self) -> Marked:
-        return Marked(self.own, self.marks[: len(self.own)])
+    def tails(self) -> Flagged:
+        return Flagged(self.own, self.flags[: len(self.own)])
 
 
 class ArcValues(Columns):

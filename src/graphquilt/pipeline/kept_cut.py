@@ -16,7 +16,7 @@ from graphquilt.method import partitioning
 from graphquilt.pipeline.common import Bids, FrameVectors, Nodes, Owners, Prices, ShardSize
 from graphquilt.pipeline.cut.assignment import Assigned, Members, send
 from graphquilt.pipeline.cut.votes import FinalBids, revise
-from graphquilt.pipeline.held import HeldNodes, Mark, Marked, RawArcs
+from graphquilt.pipeline.held import Flag, Flagged, HeldNodes, RawArcs
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index import collect as patching
 from graphquilt.pipeline.index.labels import Labels
@@ -37,7 +37,7 @@ def collect(
     announced: Shuffle[Announced],
     routed: Shuffle[RoutedArcs],
     forwarded: Shuffle[RoutedArcs] | None,
-    renumbered: Shuffle[Marked] | None,
+    renumbered: Shuffle[Flagged] | None,
     labels: Labels,
 ) -> Revised:
     """Patch the partition's arcs, and let its residents bid."""
@@ -63,7 +63,7 @@ def assign(
 
 def _stay(task: Task, nodes: HeldNodes, owners: I32) -> Mask:
     """The slices of a giant all travel, so that they are joined in one way."""
-    return np.asarray((owners == task.index) & ~nodes.tails.has(Mark.GIANT))
+    return np.asarray((owners == task.index) & ~nodes.tails.has(Flag.GIANT))
 
 
 class Repacked(Packed, SetAside):

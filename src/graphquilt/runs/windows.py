@@ -42,11 +42,11 @@ def _newest_edge(given: Input, as_of: datetime | None, blobs: Blobs, catalog: Ca
     """This reads the whole input, in this process. It is 0 if no edge has a time after 1970."""
     import numpy as np
 
-    from graphquilt.pipeline.index.stray_times import Marks, end_of_log  # It loads the compiler.
+    from graphquilt.pipeline.index.stray_times import Milestones, end_of_log  # It loads the compiler.
 
     columns = (rows.columns for rows in read_rows(*given, blobs, catalog))
-    marks = [Marks.of(np.asarray(each["time"]).astype(np.int64)) for each in columns if "time" in each]
-    return max(end_of_log(marks, trusted_until=int(as_of.timestamp()) if as_of else 0).time, 0)
+    splits = [Milestones.of(np.asarray(each["time"]).astype(np.int64)) for each in columns if "time" in each]
+    return max(end_of_log(splits, trusted_until=int(as_of.timestamp()) if as_of else 0).time, 0)
 
 
 def bounded(given: Input, terms: RunOptions) -> Input:

@@ -31,7 +31,7 @@ from graphquilt.pipeline.common import (
     look_up_landmarks,
 )
 from graphquilt.pipeline.frame.vectors import Cooccurrences
-from graphquilt.pipeline.held import HeldNodes, Mark, Marked, RawArcs, count_holders
+from graphquilt.pipeline.held import Flag, Flagged, HeldNodes, RawArcs, count_holders
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import trainable_arcs, weighed
@@ -75,9 +75,9 @@ def weigh(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, sizes: Seq
     )
 
 
-def _terms(task: Task, own: Marked, arc_counts: I64) -> Terms:
+def _terms(task: Task, own: Flagged, arc_counts: I64) -> Terms:
     """The slices of a giant cannot agree on a move."""
-    is_fixed = own.has(Mark.GIANT)
+    is_fixed = own.has(Flag.GIANT)
     # A partition must also have room for the rows that its nodes' arcs were merged from.
     rows = np.minimum(handles.degrees(own.handles), MOST_ARCS).astype(np.int64)
     of_residents = np.maximum(arc_counts + tuning.WORK_OF_A_NODE, rows // 2)
@@ -101,9 +101,9 @@ def revise(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, night: Ni
     """Let a partition's residents bid for where their neighbours were. Raw arcs are good enough for that."""
     arcs = weighed(task, nodes, raw, labels)
     counts = count_neighbours(*arcs)
-    counts[nodes.tails.has(Mark.GIANT)] = MOST_ARCS // count_holders(task.spec)
+    counts[nodes.tails.has(Flag.GIANT)] = MOST_ARCS // count_holders(task.spec)
     terms = _terms(task, nodes.tails, counts)
-    votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.marked.last_owners)
+    votes = np.where(is_hub(task, nodes.handles), np.int32(NOWHERE), nodes.flagged.last_owners)
     rests = hashes(derive("rest", night.number), nodes.own) % tuning.NIGHTS_PER_REST == 0
     bids = _bid(task, tuning.VOTES + night.number, arcs, votes, terms, pinned=rests)
     return FinalBids(Bids(bids), sample_bids(task, bids, terms.work))

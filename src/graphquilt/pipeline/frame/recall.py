@@ -9,7 +9,7 @@ from graphquilt.method import handles, signatures, tuning
 from graphquilt.method.landmarks import seals_of
 from graphquilt.pipeline.common import FrameVectors, Nodes, ShardSize, Signed
 from graphquilt.pipeline.graph_sample import offer
-from graphquilt.pipeline.held import Mark, Marked
+from graphquilt.pipeline.held import Flag, Flagged
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.index.foresight import KnownEnds, NewRows
 from graphquilt.pipeline.index.labels import Labels
@@ -36,7 +36,7 @@ class Recalled(Outputs):
 @step("frame", per="shard")
 def recall(
     task: Task,
-    own: Marked,
+    own: Flagged,
     keys: Keys,
     signed: Signed,
     history: History,
@@ -51,7 +51,7 @@ def recall(
     is_trained = ~signatures.are_untrained(signed.signatures)
     turning = np.flatnonzero(can_drift(history, is_trained) & spec.is_turned)
     turning = evenly(turning, -(-tuning.NODES_TO_TURN_BACK_BY // shards))
-    drawn = np.flatnonzero(own.has(Mark.DRAWN) & spec.continues)
+    drawn = np.flatnonzero(own.has(Flag.DRAWN) & spec.continues)
     hashes, ends = np.empty((2, 0), np.int64)
     if new:
         hashes = keys.hashes(list(labels.types))

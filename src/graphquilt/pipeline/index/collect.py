@@ -16,9 +16,9 @@ from graphquilt.kernels.grouping import group, joined, take
 from graphquilt.method import handles, ordering
 from graphquilt.pipeline.held import (
     ArcValues,
+    Flag,
+    Flagged,
     HeldNodes,
-    Mark,
-    Marked,
     RawArcs,
     count_holders,
     holders_of_slices,
@@ -37,7 +37,7 @@ _VALUES = [column.name for column in schema(ArcValues)]
 class _Kept(NamedTuple):
     """Some arcs of the task's part of the cache. Their ends are rows of `nodes`."""
 
-    nodes: Marked
+    nodes: Flagged
     raw: RawArcs
     holders: I32
     """Tonight's, for each tail."""
@@ -46,14 +46,14 @@ class _Kept(NamedTuple):
     """The positions of the arcs that have holders of their own, because their tails have become giants."""
 
     @classmethod
-    def of(cls, task: Task, renumbered: Shuffle[Marked], labels: Labels, *, staying: bool) -> Self:
+    def of(cls, task: Task, renumbered: Shuffle[Flagged], labels: Labels, *, staying: bool) -> Self:
         """Those that may be with their holder, or may not be."""
         spec = task.spec
         last = Tails.kept(task)
-        nodes = last.by_row(Marked.received(renumbered), renumbered.bounds[-1])
-        own = nodes.take(np.arange(len(last.marks)))
-        is_sliced_anew = own.has(Mark.GIANT) & ~(last.has(Mark.GIANT) & keeps_holders(spec))
-        holders = np.where(own.has(Mark.GIANT), np.int32(task.index), own.holders(spec))
+        nodes = last.by_row(Flagged.received(renumbered), renumbered.bounds[-1])
+        own = nodes.take(np.arange(len(last.flags)))
+        is_sliced_anew = own.has(Flag.GIANT) & ~(last.has(Flag.GIANT) & keeps_holders(spec))
+        holders = np.where(own.has(Flag.GIANT), np.int32(task.index), own.holders(spec))
         is_here = (holders == task.index) & keeps_holders(spec)
         raw = kept_arcs(task).only(is_sliced_anew | (is_here == staying))
         if labels.last_relations != labels.relations_with_edges:
@@ -65,7 +65,7 @@ class _Kept(NamedTuple):
 
 
 @step("index", per="kept")
-def forward(task: Task, renumbered: Shuffle[Marked], labels: Labels) -> Shuffle[RoutedArcs]:
+def forward(task: Task, renumbered: Shuffle[Flagged], labels: Labels) -> Shuffle[RoutedArcs]:
     """Send on the kept arcs that have another holder tonight."""
     nodes, raw, holders, sliced, of_sliced = _Kept.of(task, renumbered, labels, staying=False)
     holders = holders.repeat(raw.lengths)
@@ -94,19 +94,19 @@ def collect(
     announced: Shuffle[Announced],
     routed: Shuffle[RoutedArcs],
     forwarded: Shuffle[RoutedArcs] | None,
-    renumbered: Shuffle[Marked] | None,
+    renumbered: Shuffle[Flagged] | None,
     labels: Labels,
 ) -> Collected:
     """Give a row to each end of the holder's arcs, and merge the arcs that come into those that stay."""
     shards = layout(task.spec).shards
-    own = Marked.received(announced)
+    own = Flagged.received(announced)
     residents_first = np.argsort(own.holders(task.spec) != task.index, kind="stable")
     own, whereabouts = (
         own.take(residents_first),
         Whereabouts.concatenated([announced.rows]).take(residents_first),
     )
     sent = [routed.rows, forwarded.rows] if forwarded else [routed.rows]
-    last, kept, stays = Marked.empty(), RawArcs.empty(), np.empty(0, np.bool_)
+    last, kept, stays = Flagged.empty(), RawArcs.empty(), np.empty(0, np.bool_)
     if renumbered:
         last, kept, _, sliced, of_sliced = _Kept.of(task, renumbered, labels, staying=True)
         stays = labels.are_live(kept.origins)
@@ -117,8 +117,8 @@ def collect(
 
     tails = of_sent("tail_ranks") * np.int64(shards) + of_sent("tail_shards") << handles.NUMBER_SHIFT
     tails = number_rows(own.handles, tails, shards)[1]
-    is_used = _are_ends(kept.bounds, kept.heads, stays, len(last.marks))
-    ends = [Marked(each.pop("head_handles"), each.pop("head_marks")) for each in sent]
+    is_used = _are_ends(kept.bounds, kept.heads, stays, len(last.flags))
+    ends = [Flagged(each.pop("head_handles"), each.pop("head_flags")) for each in sent]
     nodes, heads = _numbered(own, [*ends, last.where(is_used)], shards)
     new_rows = np.full(len(is_used), ordering.UNUSED, np.int32)
     heads, new_rows[is_used] = np.split(heads, [len(tails)])
@@ -128,7 +128,7 @@ def collect(
     tails, heads = joined(tails, their_tails), joined(heads, new_rows[kept.heads[strays]])
     added = ArcValues(*(of_sent(name, take(getattr(kept, name), strays)) for name in _VALUES))
     order, lengths, heads = ordering.in_order(
-        tails, heads, added.kinds, added.times, added.logarithms, len(own.marks)
+        tails, heads, added.kinds, added.times, added.logarithms, len(own.flags)
     )
     arcs = RawArcs(**{name: take(added.pop(name), order) for name in _VALUES}, lengths=lengths, heads=heads)
     arcs = _merged(kept, stays, new_rows, arcs) if renumbered else arcs
@@ -162,10 +162,10 @@ def _are_ends(bounds: I64, heads: I32, stays: Mask, rows: int) -> Mask:
     return is_end[:rows]
 
 
-def _numbered(own: Marked, ends: list[Marked], shards: int) -> tuple[HeldNodes, I32]:
+def _numbered(own: Flagged, ends: list[Flagged], shards: int) -> tuple[HeldNodes, I32]:
     """The holder's nodes, and the row of each of the ends. This uses those up."""
     nodes, rows = number_rows(own.handles, np.concatenate([each.pop("handles") for each in ends]), shards)
-    marks = np.empty(len(nodes), np.int32)
-    marks[rows] = np.concatenate([each.pop("marks") for each in ends])
-    marks[: len(own.marks)] = own.marks
-    return HeldNodes(**vars(ShardNodes.of(nodes, len(own.marks), shards)), marks=marks), rows
+    flags = np.empty(len(nodes), np.int32)
+    flags[rows] = np.concatenate([each.pop("flags") for each in ends])
+    flags[: len(own.flags)] = own.flags
+    return HeldNodes(**vars(ShardNodes.of(nodes, len(own.flags), shards)), flags=flags), rows

@@ -19,7 +19,7 @@ from graphquilt.kernels.columns import I32, I64, Columns, Mask
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method.recency import UNDATED, ages_of
 from graphquilt.pipeline.index.reserve import HELD_OUT_FOR_EACH_SCORED, NEWEST_SHARE, TICKETS, Reserve
-from graphquilt.pipeline.index.stray_times import Marks, end_of_log, first_stray
+from graphquilt.pipeline.index.stray_times import Milestones, end_of_log, first_stray
 from graphquilt.settings import Frozen
 
 _MOST_DRAWN = 0.2
@@ -88,11 +88,13 @@ class Period(Frozen):
     """Of the nodes that have a newest edge which no night has trained on."""
 
     @classmethod
-    def of(cls, task: Task, marks: Sequence[Marks], sampled_times: Sequence[int], reserve: Reserve) -> Self:
+    def of(
+        cls, task: Task, milestones: Sequence[Milestones], sampled_times: Sequence[int], reserve: Reserve
+    ) -> Self:
         """In a fresh run, the times of the random sample stand in for those of all the edges."""
         settings = task.spec.settings
         as_of = int(settings.as_of.timestamp()) if settings.as_of else UNDATED
-        end, strays = end_of_log(marks, trusted_until=as_of)
+        end, strays = end_of_log(milestones, trusted_until=as_of)
         now = as_of if settings.as_of else end
         times = np.sort(_up_to(end, np.array(sampled_times, np.int64)))
         latest = end
@@ -106,16 +108,16 @@ class Period(Frozen):
         newest_edges = task.spec.snapshot.edge_rows * ((times > since).sum() + 1) / (len(times) + 1)
         wanted = HELD_OUT_FOR_EACH_SCORED * settings.holdout_edges if settings.holdout_share else 0
         if task.spec.continues:
-            newest_edges = sum(each.rows_between(since, end) for each in marks)
+            newest_edges = sum(each.rows_between(since, end) for each in milestones)
             drawn_share = min(wanted / max(newest_edges * reserve.unseen / TICKETS, 1), 1)
         else:
             drawn_share = min(wanted / max(newest_edges, 1), _MOST_DRAWN)
         return cls(
             latest=latest,
             end=end,
-            lenient_end=max(end_of_log(marks, lenient=True).time, end),
+            lenient_end=max(end_of_log(milestones, lenient=True).time, end),
             strays=strays,
-            first_stray=first_stray(marks, end),
+            first_stray=first_stray(milestones, end),
             now=now,
             cutoff=0 if since == UNDATED else int(ages_of(np.array([since]), now)[0]),
             drawn_share=drawn_share,

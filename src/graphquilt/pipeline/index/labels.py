@@ -21,7 +21,7 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Period
 from graphquilt.pipeline.index.origins import Origin, Origins, matching
 from graphquilt.pipeline.index.reserve import Reserve
-from graphquilt.pipeline.index.stray_times import Marks
+from graphquilt.pipeline.index.stray_times import Milestones
 from graphquilt.published.format import NO_AXES, Axes
 from graphquilt.settings import Frozen
 
@@ -49,7 +49,7 @@ class SplitFacts(Frozen):
     dated_relations: list[str]
     leads_to: list[tuple[str, str]]
     sum_of_rows: int
-    marks: Marks
+    marks: Milestones
     first_times: dict[str, int]
     """By relation, that of its earliest dated edge."""
 
@@ -212,7 +212,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     reserve = Reserve.of(task)
     period = Period.of(
         task,
-        marks=[split.marks for split in splits],
+        milestones=[split.marks for split in splits],
         sampled_times=[time for split in new for time in split.sampled_times],
         reserve=reserve,
     )

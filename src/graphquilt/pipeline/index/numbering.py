@@ -19,7 +19,7 @@ from graphquilt.method.recency import ages_of
 from graphquilt.method.stamps import Losses
 from graphquilt.pipeline.common import Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import Hub, Survivors
-from graphquilt.pipeline.held import Mark, Marked, are_giants
+from graphquilt.pipeline.held import Flag, Flagged, are_giants
 from graphquilt.pipeline.history import Changes, History, LastDirectory, compare_with_last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory
@@ -61,11 +61,11 @@ class Numbered(Outputs):
     last_imprints: Imprints
     volunteers: Volunteers
     catalogues: Catalogues
-    marked: Marked
+    marked: Flagged
     """With local handles."""
-    replies: Shuffle[Marked]
+    replies: Shuffle[Flagged]
     """For each split, the same of each key that it sent."""
-    renumbered: Shuffle[Marked]
+    renumbered: Shuffle[Flagged]
     """The same for the roll of each part of the cache. A node that has gone has no live arc, and is zero."""
     last_ranks: Rows
     """Those in the cache, or -1."""
@@ -125,17 +125,17 @@ def number(
     shuffled = ranks[:-1].compress(take(is_trained, ranks[:-1]))
     volunteers = Volunteers.of_shard(task, keys.types, by_relation, labels, shuffled)
     flags = {
-        Mark.LOOSE: has_edges & ~is_trained,
-        Mark.SAMPLED: (arc_flags & IS_SAMPLED > 0) & is_trained,
-        Mark.DRAWN: drawn,
-        Mark.ESTABLISHED: established,
-        Mark.GIANT: are_giants(task.spec, all_degrees),
-        Mark.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
+        Flag.LOOSE: has_edges & ~is_trained,
+        Flag.SAMPLED: (arc_flags & IS_SAMPLED > 0) & is_trained,
+        Flag.DRAWN: drawn,
+        Flag.ESTABLISHED: established,
+        Flag.GIANT: are_giants(task.spec, all_degrees),
+        Flag.VOLUNTEER: np.bincount(volunteers.numbers // shards, minlength=len(keys)) > 0,
     }
     is_new = (history.partitions < 0) | history.awakened
-    marked = Marked.of(task.spec, local, history.partitions, flags)
-    nobody = Marked(np.zeros(1, np.int64), np.zeros(1, np.int32))
-    tonight = Marked.concatenated([marked, nobody]).take(ranks[found.of_kept])
+    flagged = Flagged.of(task.spec, local, history.partitions, flags)
+    nobody = Flagged(np.zeros(1, np.int64), np.zeros(1, np.int32))
+    tonight = Flagged.concatenated([flagged, nobody]).take(ranks[found.of_kept])
     last_ranks = np.full(len(keys) + 1, -1, np.int32)
     last_ranks[ranks[found.of_kept]] = np.arange(len(found.of_kept))
     return Numbered(
@@ -147,12 +147,12 @@ def number(
         last_imprints=Imprints.from_bytes(last.imprints),
         volunteers=volunteers,
         catalogues=Catalogues.of_shard(keys.types, by_relation, labels),
-        marked=marked,
-        replies=Shuffle(marked.take(take(ranks, found.of_sent)), sent.bounds),
-        renumbered=rolls.answer(tonight) if rolls else Shuffle(Marked.empty(), np.zeros(2, np.int64)),
+        marked=flagged,
+        replies=Shuffle(flagged.take(take(ranks, found.of_sent)), sent.bounds),
+        renumbered=rolls.answer(tonight) if rolls else Shuffle(Flagged.empty(), np.zeros(2, np.int64)),
         last_ranks=Rows(last_ranks[:-1]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
-        announced=announce(task, marked, Whereabouts.of_shard(task.index, history, keys.types, has_edges)),
+        announced=announce(task, flagged, Whereabouts.of_shard(task.index, history, keys.types, has_edges)),
         counts=_count(
             task, keys.types, by_relation, labels, changes, last, last_rows, int(all_degrees @ is_new), erased
         ),

@@ -32,7 +32,7 @@ from graphquilt.pipeline.index.labels import (
 )
 from graphquilt.pipeline.index.origins import Origin, matching
 from graphquilt.pipeline.index.reserve import Reserve, lasting, tickets_of
-from graphquilt.pipeline.index.stray_times import Marks
+from graphquilt.pipeline.index.stray_times import Milestones
 from graphquilt.pipeline.index.summaries import ArcsByTail, Summaries, summarize
 from graphquilt.pipeline.layout import layout
 from graphquilt.settings import InputColumn
@@ -186,7 +186,7 @@ def _read(task: Task, listed: Split, origin: int) -> _Read:
             (relation_names[relation], type_names[type]) for relation, type in _leads(relations, *end_types)
         ],
         sum_of_rows=sum_of_rows,
-        marks=Marks.of(times),
+        marks=Milestones.of(times),
         first_times=_first_times(relation_names, relations, times),
     )
     edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, times[:0], times[:0])

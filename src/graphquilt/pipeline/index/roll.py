@@ -13,7 +13,7 @@ from graphquilt.dataflow.transport import Runs, read_columns, read_shuffle
 from graphquilt.kernels.columns import I32, I64, Columns
 from graphquilt.kernels.grouping import inverse, joined
 from graphquilt.kernels.keys import Keys
-from graphquilt.pipeline.held import HeldNodes, Marked, RawArcs
+from graphquilt.pipeline.held import Flagged, HeldNodes, RawArcs
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.index.origins import KEPT_ARCS
 from graphquilt.pipeline.layout import layout
@@ -23,7 +23,7 @@ from graphquilt.published.directory import Buckets
 T = TypeVar("T", bound=Columns)
 
 
-class Tails(Marked):
+class Tails(Flagged):
     """A part's own rows, as they were on the night that left it."""
 
     places: I32

@@ -10,7 +10,7 @@ from graphquilt.kernels.grouping import group, scatter, spread, take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.common import locate
-from graphquilt.pipeline.held import ArcValues, Mark, Marked, count_holders, holders_of_slices
+from graphquilt.pipeline.held import ArcValues, Flag, Flagged, count_holders, holders_of_slices
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares
 from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
 from graphquilt.pipeline.index.parse import SplitEdges
@@ -23,10 +23,10 @@ class RoutedArcs(ArcValues):
     tail_ranks: I32
     """The holder hears the rest of each tail from its shard."""
     head_handles: I64
-    head_marks: I32
+    head_flags: I32
 
     @classmethod
-    def of(cls, task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> "RoutedArcs":
+    def of(cls, task: Task, nodes: Flagged, tails: I32, heads: I32, values: ArcValues) -> "RoutedArcs":
         """The ends are rows of `nodes`."""
         numbers = handles.numbers(nodes.handles[: tails.max(initial=0) + 1])
         shards, ranks = locate(numbers, layout(task.spec).shards)
@@ -35,7 +35,7 @@ class RoutedArcs(ArcValues):
             tail_shards=take(shards, tails),
             tail_ranks=take(ranks, tails),
             head_handles=take(nodes.handles, heads),
-            head_marks=take(nodes.marks, heads),
+            head_flags=take(nodes.flags, heads),
         )
 
 
@@ -46,7 +46,7 @@ class Routed(Outputs):
 
 @step("index", per="split")
 def route(
-    task: Task, edges: SplitEdges, replies: Shuffle[Marked], own: SplitLabels, labels: Labels
+    task: Task, edges: SplitEdges, replies: Shuffle[Flagged], own: SplitLabels, labels: Labels
 ) -> Routed:
     """Send each edge, as an arc, to the holder of each of its ends.
 
@@ -55,7 +55,7 @@ def route(
     found, names = edges.fingerprints, list(own.relations)
     is_sampled = found[:, 0] <= Shares.of(task.spec, labels.rows).limits(names)[found[:, 1]]
     fingerprints = Fingerprints.sampled(found[is_sampled], names)
-    nodes = Marked.received(replies)
+    nodes = Flagged.received(replies)
     _, codes = codes_in(labels.relations_with_edges, [names])
     ends = np.stack([edges.sources, edges.targets])
     values = ArcValues(
@@ -73,15 +73,15 @@ def route(
     return Routed(to_holders(task, nodes, ends.ravel(), ends[::-1].ravel(), values), fingerprints)
 
 
-def holders_of_arcs(task: Task, nodes: Marked, tails: I32, heads: I32, times: I64) -> I32:
+def holders_of_arcs(task: Task, nodes: Flagged, tails: I32, heads: I32, times: I64) -> I32:
     """The ends are rows of `nodes`."""
-    holders = take(np.where(nodes.has(Mark.GIANT), np.int32(-1), nodes.holders(task.spec)), tails)
+    holders = take(np.where(nodes.has(Flag.GIANT), np.int32(-1), nodes.holders(task.spec)), tails)
     sliced = np.flatnonzero(holders < 0)
     holders[sliced] = holders_of_slices(task.spec, nodes.handles[heads[sliced]], times[sliced])
     return holders
 
 
-def to_holders(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
+def to_holders(task: Task, nodes: Flagged, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
     places, bounds = spread(
         holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
     )
@@ -89,9 +89,9 @@ def to_holders(task: Task, nodes: Marked, tails: I32, heads: I32, values: ArcVal
     return Shuffle(RoutedArcs.of(task, nodes, scatter(tails, places), scatter(heads, places), values), bounds)
 
 
-def _count_repeats_among_giants(nodes: Marked, ends: I32, values: ArcValues) -> tuple[I32, ArcValues]:
+def _count_repeats_among_giants(nodes: Flagged, ends: I32, values: ArcValues) -> tuple[I32, ArcValues]:
     """Equal rows all go to one holder, and between two giants there may be any number of them."""
-    is_giant = nodes.has(Mark.GIANT)
+    is_giant = nodes.has(Flag.GIANT)
     among = np.flatnonzero(take(is_giant, ends[0]) & take(is_giant, ends[1]))
     if not len(among):
         return ends, values
@@ -104,17 +104,17 @@ def _count_repeats_among_giants(nodes: Marked, ends: I32, values: ArcValues) -> 
     return ends.compress(repeats > 0, axis=1), replace(values, repeats=repeats).where(repeats > 0)
 
 
-class Announced(Marked, Whereabouts):
+class Announced(Flagged, Whereabouts):
     """With local handles."""
 
 
-def announce(task: Task, own: Marked, whereabouts: Whereabouts) -> Shuffle[Announced]:
+def announce(task: Task, own: Flagged, whereabouts: Whereabouts) -> Shuffle[Announced]:
     """Tell each holder which of the shard's nodes are its residents, and tell them all of the giants."""
     count = count_holders(task.spec)
-    is_giant = own.has(Mark.GIANT)
+    is_giant = own.has(Flag.GIANT)
     ranks = np.arange(len(is_giant), dtype=np.int32).repeat(np.where(is_giant, count, 1))
     nodes = handles.in_shard(own.handles, task.index, layout(task.spec).shards)
-    holders = take(Marked(nodes, own.marks).holders(task.spec), ranks)
+    holders = take(Flagged(nodes, own.flags).holders(task.spec), ranks)
     holders[take(is_giant, ranks)] = np.tile(np.arange(count), np.count_nonzero(is_giant))
     order, bounds = group(holders, count)
     return Shuffle(Announced(**vars(own), **vars(whereabouts)).take(take(ranks, order)), bounds)

@@ -33,15 +33,15 @@ _LONGEST_PROBATION = 14 * DAY
 """A log that resumes must go on for that share of its pause, or for so long."""
 _FLOOD = 10
 _FEWEST_ROWS_AFTER_A_FLOOD = 100
-_ROWS_FOR_EACH_MARK = 8
+_ROWS_FOR_EACH_MILESTONE = 8
 
 
-class Marks(Frozen):
-    """A summary of one split's times. It has each of the latest, and ever fewer of the earlier ones."""
+class Milestones(Frozen):
+    """Some of one split's times: each of the latest, and ever fewer of the earlier ones."""
 
     times: list[int]
     rows: list[int]
-    """How many rows each stands for: its own, and those back to the next mark."""
+    """How many rows each stands for: its own, and those back to the next milestone."""
     since: list[int]
     """The time of the earliest of those."""
 
@@ -50,8 +50,8 @@ class Marks(Frozen):
         latest_first = np.sort(times[times != UNDATED])[::-1]
         places = []
         first = 0
-        while len(some := latest_first[first : first + 1 + first // _ROWS_FOR_EACH_MARK]):
-            # The row before the longest silence is marked too, since the log may end with it.
+        while len(some := latest_first[first : first + 1 + first // _ROWS_FOR_EACH_MILESTONE]):
+            # The row before the longest silence is one too, since the log may end with it.
             silences = -np.diff(some, prepend=some[0])
             places += sorted({first, first + int(silences.argmax())})
             first += len(some)
@@ -72,17 +72,17 @@ class End(NamedTuple):
     """About how many rows are dated later."""
 
 
-def end_of_log(splits: Sequence[Marks], trusted_until: int = UNDATED, *, lenient: bool = False) -> End:
+def end_of_log(splits: Sequence[Milestones], trusted_until: int = UNDATED, *, lenient: bool = False) -> End:
     """No row is a stray that is dated up to `trusted_until`.
 
-    Near the limit the marks are too coarse to decide alike on every night. A `lenient` end is clear of that.
+    Near the limit the milestones are too coarse to decide alike every night. A `lenient` end is clear of it.
     """
-    times = np.array([time for marks in splits for time in marks.times], np.int64)
+    times = np.array([time for milestones in splits for time in milestones.times], np.int64)
     if not len(times):
         return End(UNDATED, 0)
     order = np.argsort(times, kind="stable")
-    rows = np.array([count for marks in splits for count in marks.rows], np.int64)
-    since = np.array([time for marks in splits for time in marks.since], np.int64)
+    rows = np.array([count for milestones in splits for count in milestones.rows], np.int64)
+    since = np.array([time for milestones in splits for time in milestones.since], np.int64)
     log = _Log(times[order], since[order], np.append(0, rows[order].cumsum()))
     if ((times > 0) & (times < _YEAR_2200)).any():
         log = log.after(0)  # However many rows have a placeholder from the past, the others go on from it.
@@ -91,18 +91,18 @@ def end_of_log(splits: Sequence[Marks], trusted_until: int = UNDATED, *, lenient
     return End(end, strays=log.after(end).rows)
 
 
-def first_stray(splits: Sequence[Marks], end: int) -> int:
+def first_stray(splits: Sequence[Milestones], end: int) -> int:
     """No row after the `end` is dated before this. It is 0 if there are none."""
-    marks = (mark for each in splits for mark in zip(each.times, each.since, strict=True))
-    return min((since for time, since in marks if time > end), default=0)
+    milestones = (milestone for each in splits for milestone in zip(each.times, each.since, strict=True))
+    return min((since for time, since in milestones if time > end), default=0)
 
 
 class _Log(NamedTuple):
     times: I64
-    """Those of the marks, in order."""
+    """Those of the milestones, in order."""
     since: I64
     running: I64
-    """The rows before each mark, and then all of them."""
+    """The rows before each milestone, and then all of them."""
 
     @property
     def rows(self) -> int:
@@ -127,7 +127,7 @@ class _Log(NamedTuple):
 
     @property
     def silences(self) -> I64:
-        """For how long after each mark but the last there is surely no row."""
+        """For how long after each milestone but the last there is surely no row."""
         return np.asarray(np.minimum.accumulate(self.since[::-1])[::-1][1:] - self.times[:-1])
 
     def end(self, died_down: int) -> int:

@@ -9,7 +9,7 @@ from graphquilt.method import handles
 from graphquilt.method.arcs import Arcs, neighbourhoods
 from graphquilt.method.recency import SECONDS, UNDATED
 from graphquilt.method.weights import Tempering
-from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.held import Flag, HeldNodes, RawArcs
 from graphquilt.pipeline.index.labels import Labels
 
 
@@ -26,7 +26,7 @@ def trainable_arcs(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels, w
     """For the `wanted` rows, one arc for each pair that is not held out. A hub gets only a sample."""
     arcs = weighed(task, nodes, raw, labels)
     shares = wanted.astype(np.float32)
-    giants = nodes.tails.has(Mark.GIANT) & wanted
+    giants = nodes.tails.has(Flag.GIANT) & wanted
     sliced, tails = raw.leaving(giants)
     counts = np.bincount(tails, raw.repeats[sliced] * (arcs.weights[sliced] > 0), len(shares))
     shares[giants] = counts[giants] / handles.degrees(nodes.own[giants])
@@ -61,7 +61,7 @@ def hidden_newest(task: Task, nodes: HeldNodes, raw: RawArcs, labels: Labels) ->
     since = period.now - SECONDS[period.cutoff]
     arcs = raw.below(labels.reserve.unseen) if task.spec.continues else np.flatnonzero(raw.times > since)
     arcs = arcs[period.believed(raw.times[arcs]) > max(since, UNDATED)]
-    tails = nodes.marked.take(raw.tails_of(arcs))
-    heads = nodes.marked.take(raw.heads[arcs])
-    is_asked = tails.has(Mark.DRAWN) | heads.has(Mark.DRAWN)
-    return np.asarray(arcs[is_asked & tails.has(Mark.ESTABLISHED) & heads.has(Mark.ESTABLISHED)])
+    tails = nodes.flagged.take(raw.tails_of(arcs))
+    heads = nodes.flagged.take(raw.heads[arcs])
+    is_asked = tails.has(Flag.DRAWN) | heads.has(Flag.DRAWN)
+    return np.asarray(arcs[is_asked & tails.has(Flag.ESTABLISHED) & heads.has(Flag.ESTABLISHED)])

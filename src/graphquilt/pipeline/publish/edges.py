@@ -12,7 +12,7 @@ from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import distinct, group, paired, take
 from graphquilt.method import handles, recency
 from graphquilt.pipeline.common import Owners
-from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.held import Flag, HeldNodes, RawArcs
 from graphquilt.pipeline.index.holdout import Edges, TestEdges
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
@@ -24,7 +24,7 @@ from graphquilt.pipeline.train.leanings import LatestEdges
 T = TypeVar("T", bound=Columns)
 
 _TYPE_SHIFT = 4
-_SAMPLED, _DRAWN, _TESTED = int(Mark.SAMPLED), int(Mark.DRAWN), 1
+_SAMPLED, _DRAWN, _TESTED = int(Flag.SAMPLED), int(Flag.DRAWN), 1
 
 
 class DatedEdges(recency.Sums):
@@ -85,7 +85,7 @@ class _Holder:
 
     @cached_property
     def are_loose(self) -> Mask:
-        return self.nodes.marked.has(Mark.LOOSE)
+        return self.nodes.flagged.has(Flag.LOOSE)
 
     def send(self, rows: T, arcs: I32 | I64) -> Shuffle[T]:
         """Each row goes to the owner of its arc's tail."""
@@ -138,14 +138,14 @@ class _Holder:
         """The positions of the test edges of the two exams, and the edges that those know."""
         task, nodes, raw, owners, labels = self.task, self.nodes, self.raw, self.owners, self.labels
         types, _ = handles.types_and_grades(nodes.handles)
-        traits = (types << _TYPE_SHIFT | nodes.marks & (_SAMPLED | _DRAWN)).astype(np.uint8)
+        traits = (types << _TYPE_SHIFT | nodes.flags & (_SAMPLED | _DRAWN)).astype(np.uint8)
         hidden = hidden_newest(task, nodes, raw, labels)
         newest = hidden[(raw.kinds[hidden] & 1 == 0) & (traits[self.raw.tails_of(hidden)] & _DRAWN > 0)]
         arcs, tails, roles = _roles(
             raw.bounds, raw.heads, raw.kinds, raw.tickets, traits, labels.reserve.sampled
         )
         roles[arcs.searchsorted(hidden[traits[raw.heads[hidden]] & _DRAWN > 0])] &= ~np.uint8(_DRAWN)
-        random, later = (np.flatnonzero(roles & mark > 0).astype(np.int32) for mark in (_SAMPLED, _DRAWN))
+        random, later = (np.flatnonzero(roles & flag > 0).astype(np.int32) for flag in (_SAMPLED, _DRAWN))
         places = np.append(random, later)
         tails, known, numbers = take(tails, places), take(arcs, places), self.numbers
         rows = Known(
@@ -160,17 +160,17 @@ class _Holder:
     def ties(self) -> Shuffle[Ties]:
         """The distinct arcs of the loose nodes."""
         task, nodes, raw, labels = self.task, self.nodes, self.raw, self.labels
-        arcs, tails = raw.leaving(nodes.tails.has(Mark.LOOSE))
+        arcs, tails = raw.leaving(nodes.tails.has(Flag.LOOSE))
         weights = final_weights(task, labels, raw.kinds[arcs], raw.logarithms[arcs]) * raw.repeats[arcs]
         firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
         sums = np.bincount(repeats, weights).clip(max=np.finfo(np.float32).max)
-        heads = nodes.marked.take(raw.heads[arcs[firsts]])
+        heads = nodes.flagged.take(raw.heads[arcs[firsts]])
         ties = Ties(
             tails=nodes.own[tails[firsts]],
             heads=heads.handles,
             weights=sums.astype(np.float32),
             tickets=raw.tickets[arcs[firsts]],
-            head_is_loose=heads.has(Mark.LOOSE),
+            head_is_loose=heads.has(Flag.LOOSE),
         )
         return self.send(ties, arcs[firsts])
 
@@ -213,8 +213,8 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     stay = (owners.partitions == task.index) & task.spec.keeps_cut
     dated, own_dated = (holder.dated(some, ages) for some in (~stay, stay))
     latest, own_latest = (holder.latest(some, ages, cutoff=0) for some in (~stay, stay))
-    of_volunteers = holder.latest(nodes.tails.has(Mark.VOLUNTEER), ages, cutoff=0).rows
-    is_drawn = nodes.tails.has(Mark.DRAWN)
+    of_volunteers = holder.latest(nodes.tails.has(Flag.VOLUNTEER), ages, cutoff=0).rows
+    is_drawn = nodes.tails.has(Flag.DRAWN)
     asked, _ = raw.leaving(is_drawn)
     ages[asked[holder.are_loose[raw.heads[asked]]]] = recency.NO_AGE
     return SetAside(

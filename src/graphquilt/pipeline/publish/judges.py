@@ -11,7 +11,7 @@ from graphquilt.kernels.grouping import ranges
 from graphquilt.kernels.quantization import WIDTH_8, Codes8
 from graphquilt.method import handles
 from graphquilt.pipeline.common import Addresses, Embedding, by_number
-from graphquilt.pipeline.held import HeldNodes, Mark, RawArcs
+from graphquilt.pipeline.held import Flag, HeldNodes, RawArcs
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues, Panel, Trial, Volunteers, size_of_a_panel, trials
 from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
@@ -29,7 +29,7 @@ class Past(Columns):
 
     @classmethod
     def of_holder(cls, nodes: HeldNodes, raw: RawArcs) -> Self:
-        arcs, tails = raw.leaving(nodes.tails.has(Mark.VOLUNTEER))
+        arcs, tails = raw.leaving(nodes.tails.has(Flag.VOLUNTEER))
         rows = np.stack([tails, raw.kinds[arcs], raw.heads[arcs]])
         tails, kinds, heads = rows.compress(np.diff(rows, prepend=-1).any(axis=0), axis=1)
         return cls(handles.numbers(nodes.own[tails]), kinds, nodes.handles[heads])

@@ -27,7 +27,7 @@ from graphquilt.storage.blobs import Blobs
 Chunks: TypeAlias = Callable[[], Iterator[bytes]]
 
 
-class Mark(Frozen):
+class Finish(Frozen):
     """Make `_SUCCESS` of this draft, if the place has these files and no others."""
 
     sizes: dict[str, int | None]
@@ -42,7 +42,7 @@ class Given(Frozen):
     data: bytes
 
 
-Action: TypeAlias = Literal["claim", "reserve", "draft"] | File | Given | TableJob | Mark
+Action: TypeAlias = Literal["claim", "reserve", "draft"] | File | Given | TableJob | Finish
 
 
 class ExportTask(Frozen):
@@ -116,8 +116,8 @@ def perform(blobs: Blobs, task: ExportTask) -> Written:
             return Written(bytes=write_file(place, task.claim, name, partial(iter, [data])))
         case "draft":
             return _draft(place, task.claim)
-        case Mark() as mark:
-            return _mark(place, task.claim, mark)
+        case Finish() as finish:
+            return _finish(place, task.claim, finish)
     raise AssertionError("a table has a plan, and is no single task")
 
 
@@ -188,17 +188,17 @@ def _draft(place: Place, claim: Claim) -> Written:
     return Written(draft=draft, claimed=claimed)
 
 
-def _mark(place: Place, claim: Claim, mark: Mark) -> Written:
+def _finish(place: Place, claim: Claim, finish: Finish) -> Written:
     places.require_claim(place, claim)
-    sizes, names = place.sizes(), mark.sizes.keys()
+    sizes, names = place.sizes(), finish.sizes.keys()
     if not (claim.groups and SUCCESS in sizes):  # Once they are complete, other files may be put beside them.
         places.refuse_strangers(place, sizes.keys() - names - {CLAIM, SUCCESS})
     if missing := names - sizes.keys():
         raise OutOfReachError(f"this machine does not see the file {min(missing)} in {place.name}")
-    for name, size in mark.sizes.items():
+    for name, size in finish.sizes.items():
         if not sizes[name] or size not in (None, sizes[name]):
             raise _damaged(place, name)
-    place.mark(mark.draft)
+    place.mark(finish.draft)
     if not place.has(SUCCESS):
         return Written()
     is_late = bool(place.marks_under_way())

@@ -14,7 +14,7 @@ from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import places
 from graphquilt.published.export.options import ExportOptions, TableInputs
 from graphquilt.published.export.stamps import Stamp
-from graphquilt.published.export.tasks import Given, Mark, PerformAll, Written
+from graphquilt.published.export.tasks import Finish, Given, PerformAll, Written
 from graphquilt.runs.exporting import rollbacks
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import ExportRecord, NotDueError, too_late
@@ -114,11 +114,11 @@ class ReadersWriter(Writer):
             return {} if self._is_a_read else super()._conditions()
         return {}
 
-    def _try_mark(self, mark: Mark) -> Written:
+    def _try_mark(self, finish: Finish) -> Written:
         place = places.open_place(self._output.place)
         may_be_ours = not place.has(places.SUCCESS)
         try:
-            return super()._try_mark(mark)
+            return super()._try_mark(finish)
         finally:  # Even an error may have come after the mark.
             if may_be_ours:
                 self._take_back_if_late(place)

@@ -26,7 +26,7 @@ from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import SUCCESS, Claim
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.published.export.table import TableJob
-from graphquilt.published.export.tasks import Action, ExportTask, Given, Mark, PerformAll, Written
+from graphquilt.published.export.tasks import Action, ExportTask, Finish, Given, PerformAll, Written
 from graphquilt.published.format import Manifest
 from graphquilt.published.overlay import read_contents
 from graphquilt.runs import forgetting
@@ -181,16 +181,16 @@ class Writer:
         for _ in range(_DRAFTS):
             [drafted] = self._perform(["draft"])
             self._record(state="marking", draft=drafted.draft, claimed=drafted.claimed)
-            marked = self._try_mark(Mark(sizes=sizes, draft=drafted.draft))
+            marked = self._try_mark(Finish(sizes=sizes, draft=drafted.draft))
             if marked.may_be_marked_again:
                 self._record(has_uploaded=True, conditions=dict)
             if marked.is_marked:
                 return marked.bytes
         raise GraphquiltError(f"something keeps deleting the draft of {SUCCESS} in {self._output.place}")
 
-    def _try_mark(self, mark: Mark) -> Written:
+    def _try_mark(self, finish: Finish) -> Written:
         """The commit has just given us leave."""
-        return self._perform_all([ExportTask(place=self._output.place, claim=self._claim, action=mark)])[0]
+        return self._perform_all([ExportTask(place=self._output.place, claim=self._claim, action=finish)])[0]
 
     def _make_live(self) -> None:
         def is_ended(twin: Output) -> bool:
