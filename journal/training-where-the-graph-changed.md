@@ -4,7 +4,7 @@
 Every node was trained in four rounds, and steadying then threw most of that away. Every node with other edges counted as forgetting.
 
 **The choice.** A continued night has three rounds. Only nodes that have changed, are forgetting, or are under *strain* are trained in all of them, and the others get one epoch.
-The halo is gathered once, and after that a row is sent only if it has moved. [How it works](../docs/how-it-works.md#a-continued-night) has the rules.
+The halo is gathered once, and after that a row is sent only if it has moved. [The formulas](../docs/formulas.md#a-continued-night) have the rules.
 
 The figures are single runs of the steps in one process, on a machine whose load was two to four times its cores. Times are CPU µs a row, for reading last night, training and the stitch.
 They vary by a quarter, so only runs that were made side by side are compared. "Before" is e68a9a18. A recall of the lake varies by about .001 between equal runs.
