@@ -214,6 +214,7 @@ def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver:
 
 def unpack_sections(kind: type[T], sections: Sequence[memoryview]) -> Shuffle[T]:
     packed = bitpack.Unpacker(sections)
+    del sections  # The unpacker has a copy.
     columns = schema(kind)
     bounds = bounds_of(packed.counts() // columns[0].width)
     return Shuffle(kind(*(_next_column(packed, column) for column in columns)), bounds)

@@ -323,6 +323,11 @@ class Keys(Columns):
             types, words, lengths, _gather_texts(self.text, take(bounds_of(self.lengths), rows), lengths)
         )
 
+    def between(self, first: int, stop: int) -> "Keys":
+        lengths, start = self.lengths[first:stop], self.lengths[:first].sum()
+        text = self.text[start : start + lengths.sum()]
+        return Keys(self.types[first:stop], self.words[first:stop], lengths, text)
+
     def distinct(self) -> tuple[I32, I32]:
         """The first row of each distinct key, and each row's index among those.
 

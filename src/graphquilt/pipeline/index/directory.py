@@ -21,6 +21,9 @@ from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
 from graphquilt.pipeline.index.summaries import Merged, Summaries, merge
 
+_KEYS_AT_ONCE = 1 << 20
+"""In a large graph a node's key comes from dozens of splits, and a table for all would fill the memory."""
+
 
 class KeptSummaries(Summaries):
     ranks: I32
@@ -57,18 +60,15 @@ def patch_directory(
     labels: Labels,
     codes: LabelCodes,
 ) -> Directory:
-    """The cache's ranks have the `rows_of_kept` in the last directory."""
+    """The cache's ranks have the `rows_of_kept` in the last directory. This uses up the sent rows."""
     new = sent.rows
-    types = _recode(new.types, sent.bounds, codes.types, codes.type_counts)
-    old, came = last.keys_among(labels.types).shortened(), Keys(types, new.words, new.lengths, new.text)
-    firsts, rows = Keys.joined([old.without_hashes(), came]).distinct()
-    unknown = came.take(firsts[len(old) :] - len(old))
-    keys = Keys.joined([old, replace(unknown, words=unknown.in_full().with_hashes().words)])
-    of_sent = rows[len(old) :]
+    old = last.keys_among(labels.types).shortened()
+    types = _recode(new.pop("types"), sent.bounds, codes.types, codes.type_counts)
+    keys, of_sent = _extended(old, Keys(types, *map(new.pop, ("words", "lengths", "text"))))
 
     entry_bounds = bounds_of(new.relation_counts)[sent.bounds]
-    relations = _recode(new.relations, entry_bounds, codes.relations, codes.relation_counts)
-    summaries: list[Summaries] = [replace(new, relations=relations)]
+    relations = _recode(new.pop("relations"), entry_bounds, codes.relations, codes.relation_counts)
+    summaries: list[Summaries] = [Summaries(**vars(new), relations=relations)]
     unconnected = np.flatnonzero(new.relation_counts == 0)
     origins = codes.origins[np.searchsorted(sent.bounds, unconnected, side="right") - 1]
     summed_up, mentioned = of_sent, of_sent[unconnected]
@@ -93,6 +93,20 @@ def patch_directory(
         of_sent=take(nodes, of_sent),
         of_kept=take(nodes, rows_of_kept),
     )
+
+
+def _extended(keys: Keys, came: Keys) -> tuple[Keys, I32]:
+    """These keys, followed by the other distinct ones that came, and the row there of each that came."""
+    rows = np.empty(len(came), np.int32)
+    first = 0
+    while first < len(came):
+        some = came.between(first, first + max(_KEYS_AT_ONCE, 2 * len(keys)))
+        firsts, found = Keys.joined([keys.without_hashes(), some]).distinct()
+        rows[first : first + len(some)] = found[len(keys) :]
+        first += len(some)
+        unknown = some.take(firsts[len(keys) :] - len(keys))
+        keys = Keys.joined([keys, replace(unknown, words=unknown.in_full().with_hashes().words)])
+    return keys, rows
 
 
 def _random_order(keys: Keys, rows: I32) -> I32:
