@@ -11,7 +11,7 @@ and a power cut during that left two voters. And after a power cut two machines 
 | Option | What became of it |
 |---|---|
 | A fourth member, and nothing else | Safe against an old disk. But a resumed leader reuses its term, and Raft compares only terms. Real etcd then split two against two, and a model gave a stale answer once the leader sent its database |
-| Four members, three alike, a chain and local marks | Safe in the model. But an old disk votes, which the brief forbids |
+| Four members, three alike, a chain and local marks | Safe in the model. But an old disk votes, which we promise that it never does |
 | **The same, and witnesses hear each mark before it is shown** | Chosen. It is the old heartbeat with the head in place of a count, so three members use the same protocol |
 | Archive each commit on four witnesses, and restore automatically | It is Paxos, written by us, beside etcd. Not built |
 

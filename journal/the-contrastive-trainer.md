@@ -10,7 +10,7 @@ partitions, since the stitch only averaged.
 
 The study also prototyped a replacement: one dense softmax step for each node, taken alone and then between three exchanges. We
 started from its formulas, wrote our own, and kept whatever measured better. The old trainer is last in commit d196b2e, and the new one
-arrived in 768d5c0. [The formulas](../docs/formulas.md#the-trainer) states the result.
+arrived in 768d5c0. [The formulas](../docs/formulas.md#the-trainer) state the result.
 
 ## Where it ended
 

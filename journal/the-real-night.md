@@ -1,6 +1,6 @@
 # The real night
 
-**Problem.** Production's size, 2.1 B nodes and 40 B edges, had only ever been projected. This entry has every large run of this round, and the other entries have the changes
+**Problem.** Production's size, 2.1 B nodes and 40 B edges, had only ever been projected. This entry has every large run up to then, and the other entries have the changes
 that they measure. All graphs are `synth --seed 5 --hub-share 0.01`, so the hub has 40 M edges at a tenth of the size and 400 M at full size. They were generated straight into storage.
 The machines were virtual, with 4 GiB a core and AMD Zen 5 processors on those that we checked, and their network runs through tunnels that use the machines' own cores. Every time is taken from outside, around `graphquilt run`.
 

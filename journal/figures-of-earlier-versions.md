@@ -1,0 +1,57 @@
+# Figures of earlier versions
+
+The docs gave these for version 0.5.1, and some are older still. They were not measured again on 0.6, which changed how vectors are trained and stored, so the docs now give only the commands.
+
+## Approximate searches
+
+These are approximate searches for the top 50 unseen targets from a folder, by `python -m benchmarks search GRAPH --home DIR --recall --faiss`. Nine benchmarks shared 32 cores of an AMD EPYC.
+Times are in milliseconds, and include about one to look the source up.
+
+| Graph | Targets | Overlap | Recall@20, of the exact | Median | p99 | p99 while the cache fills | Each, in a batch |
+|---|---|---|---|---|---|---|---|
+| Market | 1.3 M | .998 | 1.00 | 2.2 | 10 | 14 | 0.8 |
+| ... with 80% in stock | | .998 | | 2.3 | 10 | 25 | 0.7 |
+| ... 10% | | 1 | | 3.0 | 4 | 4 | 0.5 |
+| ... 0.1% | | 1 | | 1.4 | 2 | 2 | 0.3 |
+| Lake, with string ids, times and a relation | 1.4 M | .990 | | 2.4 | 28 | 30 | 1.1 |
+| 32 copies of Gowalla | 1.3 M | .993 | 1.00 | 2.4 | 6 | 19 | 0.9 |
+| Words, with hundreds of exclusions | 1.3 M | 1.000 | 1.00 | 4.7 | 25 | 30 | 2.5 |
+| Sparse | 1.9 M | .995 | 1.00 | 11 | 42 | 48 | 5.3 |
+| ... with 80% in stock | | .997 | | 32 | 42 | 40 | 6.0 |
+
+- `similar` takes 2 ms, and 7 on the sparse graph. A query whose cells are not in memory takes about 10 ms. The command takes 2 s, nearly all of it to start.
+- On a cluster, the lookup takes two round trips. On a busy `cluster up`, the median among 0.4 M products was 4.4 ms.
+- Among 400 M products a query first meets 3.1 M centres. `python -m benchmarks vast_search` imitates that with turned copies. It then scans at least 3.1 M nodes (500 MB), so call `preload`. On the sparse graph [the overlap](bugs/k17-groups-of-centres-hid-the-best.md#looking-further) is then .99, and .86 at worst.
+- FAISS's inverted file answers in 0.2 to 0.7 ms at a like overlap, without the lookup or exclusions. It takes 100 CPU seconds to build for 1.3 M nodes, and must hold them all.
+
+## Approximate tables
+
+These are approximate tables of the top 50, with the whole graph as the exclusions, on an AMD EPYC with 32 virtual cores. The CPU time is that of the whole command.
+They are from `python -m benchmarks table --graph DIR`, on the graphs of `graphquilt synth` and `python -m benchmarks sparse`.
+They were measured with [longer shortlists](a-table-for-everyone.md#the-cost) than that version's, which matters only to the largest graph.
+
+| Graph | Sources | Targets | Workers | CPU µs a source | Overlap | Share of the exact Recall@20 |
+|---|---|---|---|---|---|---|
+| 20 M edges | 0.74 M | 0.25 M | 8 | 86 | 1.000 | 1.000 |
+| 300 M edges | 11.1 M | 3.8 M | 32 | 191 | 1.000 | 1.000 |
+| Sparse | 0.40 M | 1.95 M | 8 | 250 | .986 | .997 |
+
+With `--peers`, these ran on the first graph's vectors, for 8,192 sources. Their times leave out reading, exclusions and writing. They cannot exclude
+edges, so they listed more by the median number of those, which caps their overlap at .980.
+
+| | CPU µs a source | Overlap | Share of the exact Recall@20 |
+|---|---|---|---|
+| FAISS IVF, 8 cells, with its build | 88 | .978 | .999 |
+| FAISS IVF, 32 cells, with its build | 332 | .980 | 1.000 |
+| Spark's `recommendForAllUsers`, which is exact | 12,880 | .980 | 1.000 |
+
+## One large machine
+
+The data need not fit in memory. On ten cores and 11 GB, 1.5 B edges and 79 M nodes took 25 minutes, with `partitions = 1024`. That is the most that we have run on one machine.
+
+| What | How much |
+|---|---|
+| Disk, besides the input | About 32 bytes an edge for a first night, and 57 with last night's run beside it |
+| Memory for the processes | 1 GB, and for each core 0.5 GB in that run. Tasks may grow to `task_memory_gib` |
+| Memory for the page cache | **68 bytes a node**, and a GB to spare |
+| Traffic on the disk | 120 bytes an edge written, and up to 220 read. Use an SSD |
