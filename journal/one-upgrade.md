@@ -51,6 +51,7 @@ Such a night is now held too. A graph of a fixed size takes a second `promote`, 
 Another reader checked both parts. The proof for a deleted run holds. For a kept one there is none, since its blobs do tell its rows from others, so that part became a known issue again.
 Those blobs turned out to tell less than that. The signatures of 0.3 leave out the edges that it reserved, so equal rows differ by more than a small correction does, and a graph of a fixed size may well have fixed keys.
 So the size now stays in doubt for as long as the rejected run is kept, at the cost of a `promote` on each such night. Once it has gone, the choice is that of a run which 0.3 had deleted: hold such a graph for ever, or go by two promotions.
+Two promotions were chosen at first, and let the rejected rows pass. The size now stays in doubt for good: it costs only a graph that has exactly that many nodes and edges on every night.
 
 **The other replaced tests** of shutting out are as strict. Two in `test_order.py` forged records of 0.3 in a current home. They now upgrade it, and assert the same.
 

@@ -1,6 +1,7 @@
 """`erase` takes nodes out of later runs, and says that nothing is left only once that is so."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -19,6 +20,8 @@ from graphquilt import HeldError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs import erased
 from graphquilt.kernels.keys import Keys
+from graphquilt.published.export import stamps
+from graphquilt.runs.exporting import outputs
 from graphquilt.storage.object_stores import locate
 from tests.earlier_homes import command
 from tests.export.test_every_night import TOP, Team
@@ -245,6 +248,75 @@ def test_an_export_by_an_earlier_version_is_still_named_once_its_run_has_gone(sh
     assert ("output", "old") in shop.holders()
     shop.nights("b", "c", forget=True)
     assert shop.holders() == {("output", "old")}
+
+
+def only_outputs_are_left(shop: Erasing) -> set[str]:
+    shop.erase()
+    shop.nights("y", "z", forget=True)
+    return {name for kind, name in shop.holders() if kind == "output"}
+
+
+def killed_command(shop: Erasing, *words, **environment) -> None:
+    words = sys.executable, "-m", "graphquilt", *words, "--home", shop.home
+    environment = os.environ | {"GRAPHQUILT_CRASH_AT": "before-marking-export", **environment}
+    assert subprocess.run(words, env=environment).returncode == -9
+
+
+def test_an_output_is_named_however_many_have_come_after_it(shop, monkeypatch):
+    monkeypatch.setattr(outputs, "REMEMBERED", 1)
+    shop.ask("keep_runs = 1\n")
+    for run_id in "abc":
+        shop.nights(run_id)
+        command(shop.home, "export", shop.out / run_id)
+    assert only_outputs_are_left(shop) == {"out/a", "out/b", "out/c"}
+    for run_id in "abc":
+        shutil.rmtree(shop.out / run_id)
+    command(shop.home, "export", shop.out / "a")
+    assert shop.status()["finished"]
+
+
+@pytest.mark.parametrize("has_work", [False, True])
+def test_the_suspects_of_groups_that_were_killed_are_named(shop, has_work):
+    shop.ask("keep_runs = 1\n")
+    shop.nights("a")
+    shop.out.mkdir()
+    work = ["--work", shop.out / "work"] * has_work
+    killed_command(shop, "groups", "shopper", "--workers=1", *work, TMPDIR=str(shop.out))
+    [left] = {file.parent for file in shop.out.rglob("*.parquet")}
+    assert only_outputs_are_left(shop) == {f"out/{left.name}"}
+    shutil.rmtree(left)
+    assert "output" not in dict(shop.holders())
+
+
+def test_a_killed_export_is_still_named_once_its_repeat_has_been_refused(shop):
+    shop.nights("a")
+    killed_command(shop, "export", shop.out)
+    shop.erase()
+    with pytest.raises(UsageError, match="erasure"):
+        command(shop.home, "export", shop.out)
+    rows = shop.status()["holders"]
+    assert 1 in [row["ids_from"] for row in rows if row["kind"] == "output"]
+
+
+def test_an_export_of_a_run_that_was_opened_before_a_restore_is_named(shop):
+    shop.nights("a")
+    command(shop.home, "backup", shop.folder / "backup")
+    with graphquilt.open(shop.home) as run:
+        command(shop.home, "restore", shop.folder / "backup")
+        run.export(shop.out)
+    assert only_outputs_are_left(shop) == {"out"}
+
+
+def test_an_output_on_another_machines_disk_is_not_taken_for_deleted(shop, monkeypatch):
+    shop.ask("keep_runs = 1\n")
+    shop.nights("a")
+    with monkeypatch.context() as elsewhere:
+        elsewhere.setattr(stamps, "_identity", lambda folder: f"its own {folder}")
+        command(shop.home, "export", shop.out)
+    shutil.rmtree(shop.out)
+    assert only_outputs_are_left(shop) == {"out"}
+    command(shop.home, "outputs", "--abandon", shop.out)
+    assert shop.status()["finished"]
 
 
 def test_what_a_killed_snapshot_has_left_is_named(shop):

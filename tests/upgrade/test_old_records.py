@@ -122,7 +122,7 @@ def test_rows_that_0_3_rolled_back_are_held_in_other_files_after_that_promotion_
         graphquilt.embed(write_edges(tmp_path / "wreck.csv", 3, backwards=True), home, **QUIETLY)
 
 
-def test_the_correction_of_rejected_rows_does_not_excuse_them_but_a_graph_may_have_a_fixed_size(
+def test_the_correction_of_rejected_rows_does_not_excuse_them_even_once_their_run_has_gone(
     made_by_0_3, tmp_path
 ):
     def night(run_id, shopper):
@@ -146,7 +146,8 @@ def test_the_correction_of_rejected_rows_does_not_excuse_them_but_a_graph_may_ha
         night("later", "c")
     assert "wreck" not in rolled_back(home)
     command(home, "promote", "later")
-    night("last", "d")
+    with pytest.raises(HeldError, match="as many nodes and edges as a run that"):
+        night("rewritten-at-last", "s82")
 
 
 def test_an_upgrade_may_be_killed_at_any_write_and_repeated(made_by_0_3, tmp_path):

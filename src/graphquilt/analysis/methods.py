@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Self, Unpack
 import xxhash
 
 from graphquilt.analysis.edges import Reader
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.inputs.tables import Graph, Source
 from graphquilt.pin import Pin
 from graphquilt.published.export.options import ExportOptions, Screen, place_named
@@ -68,6 +68,7 @@ class Analyses(Reader):
         from graphquilt.analysis import groups
         from graphquilt.published.export import places, removal
         from graphquilt.published.export.tasks import in_threads
+        from graphquilt.runs.exporting.outputs import Outputs
         from graphquilt.runs.exporting.readers import ReadersWriter
         from graphquilt.tabulating import Wanted, tabulate
 
@@ -96,7 +97,9 @@ class Analyses(Reader):
                 suspects = groups.read_suspects(
                     places.open_place(place := place_named(work or folder, self.id))
                 )
-                removal.remove(place, self.id, self.digest)  # No record of it would lead an erasure there.
+                removal.remove(place, self.id, self.digest)
+            with suppress(GraphquiltError):  # A note of a place that is empty does no harm.
+                Outputs(pin.ledger).drop(Outputs(pin.ledger).noted(place))
             found = search.among(suspects)
             found.approximate, found.overlap = report.approximate, report.overlap
         if options:

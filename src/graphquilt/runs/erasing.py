@@ -21,7 +21,7 @@ from graphquilt.published.export import places, removal
 from graphquilt.runs import forgetting, sharing
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import nightly
-from graphquilt.runs.exporting.outputs import Output
+from graphquilt.runs.exporting.outputs import Output, Outputs
 from graphquilt.runs.exporting.records import hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
@@ -55,16 +55,16 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
             )
     keeps = {each.name: each.keep for each in home.config.output}
     outputs = [each for each, _ in nightly.listed(ledger) if each.state not in ("waiting", "replaced")]
-    outputs += nightly.at_work(ledger)
+    taken = {each.place for each in outputs if each.claimed and each.state != "deleted"}
+    outputs += [each.output for each in Outputs(ledger).noted() if each.output.place not in taken]
     for output, is_gone in zip(outputs, in_parallel(_is_gone, outputs), strict=True):
         if not is_gone:
             keep = keeps.get(output.name)
+            goes = f"after {keep} later ones, or {_BY_HAND}" if keep else _BY_HAND
+            if output.is_elsewhere:
+                goes += f". It is on another machine's disk, so then give `outputs --abandon {output.place}`"
             yield Holder(
-                kind="output",
-                name=output.place,
-                goes=f"after {keep} later ones, or {_BY_HAND}" if keep else _BY_HAND,
-                no_ids=output.erased,
-                no_trace=output.forgotten,
+                kind="output", name=output.place, goes=goes, no_ids=output.erased, no_trace=output.forgotten
             )
     yield from filter(
         _is_there, readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values()
@@ -123,7 +123,7 @@ def _of_run(run: RunRecord, ledger: Ledger, home: Home) -> Iterator[Holder]:
 def _is_gone(output: Output) -> bool:
     """Where we cannot look, only the catalog's word for a deletion will do."""
     with suppress(GraphquiltError):
-        if removal.is_in_sight(output.place, output.run_id):
+        if removal.is_in_sight(output.place, output.run_id) and not output.is_elsewhere:
             place = places.open_place(output.place)
             if output.state == "deleted":
                 return not ((claim := places.read_claim(place)) and claim.digest == output.digest)

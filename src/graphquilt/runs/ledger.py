@@ -505,11 +505,7 @@ class Ledger:
             if (current := self.current()) and current.id != record.id:
                 put[_replaced_key(current)] = b"%f" % _now()
             delete += self._rejections(record)
-            if record.concerns:
-                of_0_3 = [run.census for run in self.runs() if run.rolled_back and not run.rows]
-                delete += doubts.settled(
-                    record.concerns, record.census, current.census if current else None, of_0_3
-                )
+            delete += doubts.settled(record.concerns)
             if record.facts:
                 night = record.facts.model_copy(
                     update={"follows": None if record.concerns else record.builds_on}

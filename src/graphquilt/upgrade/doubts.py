@@ -4,7 +4,7 @@ It also knows the dates that the IDs of old runs stood for.
 """
 
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from datetime import datetime
 from typing import TYPE_CHECKING, Final
@@ -40,19 +40,9 @@ def why_held(catalog: Catalog, tonight: "Census | None") -> str | None:
     return _SAME_SIZE if tonight and catalog.get(size_key(tonight.nodes, tonight.edges)) else None
 
 
-def settled(
-    concerns: Collection[str],
-    promoted: "Census | None",
-    current: "Census | None",
-    kept: "Iterable[Census | None]",
-) -> list[str]:
-    """The keys that a promotion deletes. Two sound runs of one size show that the graph's size is fixed.
-
-    That ends the check for the size, so it counts only once no run of it that 0.3 rejected is `kept`.
-    """
-    ours, theirs, *rejected = (size_key(c.nodes, c.edges) if c else "" for c in (promoted, current, *kept))
-    is_fixed = _SAME_SIZE in concerns and ours == theirs and ours not in rejected
-    return [DOUBT] * (_IN_DOUBT in concerns) + [ours] * is_fixed
+def settled(concerns: Collection[str]) -> list[str]:
+    """The keys that a promotion deletes. No promotion tells anything of other rows that have that size."""
+    return [DOUBT] * (_IN_DOUBT in concerns)
 
 
 def as_read_then(run_id: str, code_version: str) -> str:

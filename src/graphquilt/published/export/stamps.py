@@ -52,12 +52,10 @@ def give(place: str) -> Stamp:
             return Stamp(signs=(_server(), _address(), *_some_objects(place)))
         except UnavailableError:  # Only workers that surely have our server can then know the place.
             return Stamp(signs=(_server(), _WAS_DOWN))
-    folder, signs, time = Path(place), [], NO_TIME
+    folder, signs, time = Path(place), list(around(place)), NO_TIME
     with suppress(OSError):
         os.setxattr(folder, _ATTRIBUTE, secrets.token_hex(16).encode())
     with suppress(OSError):
-        around = _folders_around(folder)
-        signs += [_identity(each) for each in around if each.stat().st_dev == around[0].stat().st_dev]
         signs += _lasting_signs(folder)
         os.utime(folder)
         time = folder.stat().st_mtime_ns
@@ -80,16 +78,24 @@ def bears(place: str, stamp: Stamp) -> bool:
 def is_in_sight(place: str, stamp: Stamp) -> bool:
     """For a client, whose user has chosen its endpoint: whether it sees that place, or where that was."""
     may_be_meant = is_object_url(place) and (_WAS_DOWN in stamp.signs or _address() in stamp.signs)
-    return may_be_meant or bears(place, stamp) or _was_removed(place, stamp)
+    return may_be_meant or bears(place, stamp) or sees_around(place, stamp.signs)
 
 
-def _was_removed(place: str, stamp: Stamp) -> bool:
-    """Whether we see the folder that the stamped one was in, so that no mount is missing."""
+def around(place: str, stamp: Stamp | None = None) -> tuple[str, ...]:
+    """The signs of a folder, and of those above it on its volume: as it was stamped, or else as we see it."""
+    if is_object_url(place):
+        return ()
+    if stamp:
+        return stamp.signs
     with suppress(OSError):
-        around = [] if is_object_url(place) else _folders_around(Path(place))
-        on_its_volume = (each for each in around if each.stat().st_dev == around[0].stat().st_dev)
-        return any(_identity(each) in stamp.signs for each in on_its_volume)
-    return False
+        found = [each for each in (Path(place), *Path(place).parents) if each.exists()]
+        return tuple(_identity(each) for each in found if each.stat().st_dev == found[0].stat().st_dev)
+    return ()
+
+
+def sees_around(place: str, signs: tuple[str, ...]) -> bool:
+    """Whether we see a folder that the place was in, so that no mount is missing."""
+    return not set(signs).isdisjoint(around(place))
 
 
 def _sign(*facts: object) -> str:
@@ -104,10 +110,6 @@ def _lasting_signs(folder: Path, is_older_than_the_stamp: bool = False) -> list[
         inode = folder.stat().st_ino
         tells = error.errno == errno.ENOTSUP and inode > _LAST_INODE_OF_A_ROOT
         return [_sign(inode)] if tells and not is_older_than_the_stamp else []
-
-
-def _folders_around(folder: Path) -> list[Path]:
-    return [each for each in (folder, *folder.parents) if each.exists()]
 
 
 def _identity(folder: Path) -> str:

@@ -70,16 +70,6 @@ def listed(ledger: Ledger) -> list[Listed]:
     return rows + [Listed(each, runs.get(each.space)) for key, each in wanted.items() if key not in begun]
 
 
-def at_work(ledger: Ledger) -> list[Output]:
-    """The tables of suspects that unfinished groups may have left."""
-    done = {(output.place, output.space) for output, _ in listed(ledger) if output.state == "complete"}
-    return [
-        named.model_copy(update={"place": named.work})
-        for named, _ in _all(ledger).values()
-        if named.work and (named.place, named.space) not in done
-    ]
-
-
 def _all(ledger: Ledger) -> dict[str, _Stored]:
     found = {}
     for key, entry in ledger.catalog.scan(NIGHTLY).items():

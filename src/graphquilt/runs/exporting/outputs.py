@@ -1,6 +1,7 @@
 """An *output* is an export, a table or groups. Its `_SUCCESS` means whole, and its record says if it is live.
 
 outputs/TOKEN         one writer's output, from before it touches its place until long after its run has gone
+erased-places/HASH    the little that `erase --status` needs of an older one, or of a table of suspects
 deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might still mark one
 """
 
@@ -13,7 +14,8 @@ from pydantic import Field, ValidationError
 
 from graphquilt import children
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.published.export import places
+from graphquilt.inputs.erased import ERASED
+from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import ExportOptions, Kind
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.exporting.records import ExportRecord, Exports, hashed
@@ -32,9 +34,11 @@ stop it. The first and the last state are never stored."""
 OUTPUTS: Final = "outputs/"
 NIGHTLY: Final = "nightly/"
 _DELIVERIES: Final = "deliveries/"
+_NOTES: Final = f"{ERASED}-places/"
+_NOTED: Final = {"name", "kind", "run_id", "space", "place", "state", "erased", "forgotten", "around"}
 OF_WRITERS: Final = (OUTPUTS, _DELIVERIES)
 REMEMBERED: Final = 500
-"""So many finished outputs of deleted runs stay in the catalog."""
+"""So many finished outputs of deleted runs keep their records. Of the others a note is left."""
 SILENT_HOURS: Final = 6
 """A writer that has not ended by then no longer keeps others from its place. They stop it first."""
 
@@ -57,6 +61,8 @@ class Output(Frozen):
     """The digest of a list of erased nodes, of which its files have no id."""
     forgotten: str = ""
     """Likewise, of which they have no trace either."""
+    around: tuple[str, ...] = ()
+    """The signs of the folders that it lies in. Another machine may have other folders with those paths."""
     with_run: bool = False
     after_rollback: bool = False
     state: OutputState = "writing"
@@ -110,6 +116,10 @@ class Output(Frozen):
     @property
     def is_unstoppable(self) -> bool:
         return self.has_uploaded or (self.writes_directly and self.state != "complete")
+
+    @property
+    def is_elsewhere(self) -> bool:
+        return bool(self.around) and not stamps.sees_around(self.place, self.around)
 
     @property
     def keeps_its_place(self) -> bool:
@@ -251,22 +261,33 @@ class Outputs:
 
     def change(self, found: Recorded, **fields: object) -> None:
         """Nothing happens if its writer has been first, as after someone has returned to its run."""
-        key = found.key if found.key.startswith(OUTPUTS) else output_key(hashed(found.key))
+        key = found.key if found.key.startswith((OUTPUTS, _NOTES)) else output_key(hashed(found.key))
         self.put(key, found.output.model_copy(update=fields), [found], {})
 
-    def drop(self, some: Iterable[Recorded]) -> None:
+    def drop(self, some: Iterable[Recorded], *, may_have_files: bool = False) -> None:
         for each in some:
-            self._catalog.commit(expect={each.key: each.revision}, delete=[each.key])
+            put = _note(each.output) if may_have_files and each.output.state != "deleted" else None
+            self._catalog.commit(expect={each.key: each.revision}, put=put, delete=[each.key])
+
+    def note(self, output: Output) -> None:
+        """An earlier note stays, since the place may still have the files that it tells of."""
+        put = _note(output)
+        self._catalog.commit(expect=dict.fromkeys(put, ABSENT), put=put)
+
+    def noted(self, place: str | None = None) -> list[Recorded]:
+        found = self._catalog.scan(_NOTES + (hashed(place) if place else "")).items()
+        return [Recorded(Output.model_validate_json(each.value), key, each.revision) for key, each in found]
 
     def abandon(self, place: str) -> int:
-        """Take the user's word that no writer is left there. Returns how many there were."""
-        found = [
-            each for each in self.recorded(place) if each.output.is_unfinished or each.output.is_unstoppable
-        ]
-        for each in found:
-            state = "stopped" if each.output.is_unfinished else each.output.state
-            self.change(each, state=state, has_uploaded=False, writes_directly=False)
-        return len(found)
+        """Take the user's word that no writer is left there, nor unseen files. Counts the records."""
+        count = 0
+        for each in self.recorded(place) + self.noted(place):
+            output = each.output
+            if output.is_unfinished or output.is_unstoppable or output.is_elsewhere:
+                state = "stopped" if output.is_unfinished else output.state
+                self.change(each, state=state, has_uploaded=False, writes_directly=False, around=())
+                count += 1
+        return count
 
     def outlast(self, run: RunRecord) -> None:
         """Just before retention erases a run, and the exports that were asked of it."""
@@ -287,11 +308,17 @@ class Outputs:
         over = [each for each in standing if each.output.space not in spaces and each.output.may_be_dropped]
         over.sort(key=lambda each: each.output.changed)
         named = self._catalog.scan(NIGHTLY)  # `keep` has yet to count these.
-        self.drop(
+        old = [
             each
             for each in over[:-REMEMBERED]
             if nightly_key(each.output.space, each.output.place) not in named
-        )
+        ]
+        self.drop(old, may_have_files=True)
+
+
+def _note(output: Output) -> dict[str, bytes]:
+    ended = output.model_copy(update={"state": "stopped"})
+    return {_NOTES + hashed(output.place): ended.model_dump_json(include=_NOTED).encode()}
 
 
 def _parsed(key: str, value: bytes) -> Output:

@@ -6,6 +6,7 @@ replaced. Such a client looks before and after it marks, and takes a late mark b
 
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from typing import TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
@@ -97,6 +98,8 @@ class ReadersWriter(Writer):
                 raise
             self.is_recorded, self._is_a_read = False, True
             self._patiently(self._require_free)
+            with self._present_ledger() as ledger, suppress(AccessDeniedError, NotWrittenError):
+                patiently(partial(Outputs(ledger).note, self._output))
         self._has_begun = True
 
     def _require_free(self) -> None:

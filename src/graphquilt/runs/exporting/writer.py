@@ -21,7 +21,7 @@ from graphquilt.errors import (
     UnavailableError,
 )
 from graphquilt.inputs.erased import Erased
-from graphquilt.published.export import formats
+from graphquilt.published.export import formats, stamps
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import SUCCESS, Claim
 from graphquilt.published.export.stamps import Stamp
@@ -104,6 +104,8 @@ class Writer:
         files: Sequence[formats.File | Given] = [given] if given else []
         if not (table or given):
             files = formats.list_files(contents, self._run.axes, claim, self._hidden, self._unseen, baseline)
+        around = stamps.around(self._output.place, stamp)
+        self._output = self._output.model_copy(update={"around": around})
         try:
             self._begin()
             if may_claim:
@@ -149,8 +151,16 @@ class Writer:
 
     def _begin(self) -> None:
         """Our record takes the place of any twin's that was killed. A live one records itself again."""
+
+        def is_killed(twin: Output) -> bool:
+            """The files of one from before an erasure have other nodes, so its record must stay."""
+            is_same = twin.erased == self._output.erased
+            return is_same and twin.state in ("writing", "stopped") and not twin.has_uploaded
+
         self._patiently(self._require_free)
-        self._record(replacing=lambda twin: twin.state in ("writing", "stopped") and not twin.has_uploaded)
+        if self._export.options.is_for_suspects:
+            self._patiently(partial(self._outputs.note, self._output))
+        self._record(replacing=is_killed)
 
     def _require_free(self) -> None:
         self._outputs.require_free(self._export.options, self._run.id, self._claim.digest)
