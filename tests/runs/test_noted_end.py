@@ -13,7 +13,7 @@ import graphquilt
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import bucket_catalog, log_end
+from graphquilt.storage.catalog import log_catalog, log_end
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from tests.runs.test_backups import (  # noqa: F401
     command,
@@ -102,7 +102,7 @@ def test_no_change_is_confirmed_without_its_note(home, cut_copy, graph, old, imp
 
 
 def test_a_missed_note_is_known_after_a_checkpoint(home, cut_copy, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", 4)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", 4)
     catalog = ledger(home).catalog
     with throttled():
         last = catalog.commit(expect={}, delete=["anything"])

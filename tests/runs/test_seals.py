@@ -15,7 +15,7 @@ import graphquilt
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import bucket_catalog
+from graphquilt.storage.catalog import log_catalog
 from tests.runs.test_backups import (  # noqa: F401
     be_killed,
     command,
@@ -78,7 +78,7 @@ def test_the_users_word_or_another_backup_does_not_make_up_for_a_listed_file(bac
 
 
 def test_a_backup_keeps_its_seal_however_often_it_is_read(home, places, tmp_path, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", 4)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", 4)
     command(home, "backup", backup := f"{places}/backup")
     sealed = contents(backup)
     command(backup, "verify")

@@ -10,7 +10,7 @@ from obstore import exceptions
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import ABSENT, Entry, barrier, bucket_catalog
+from graphquilt.storage.catalog import ABSENT, Entry, barrier, log_catalog
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import Commit, Listing
 from support.services import eventually
@@ -28,7 +28,7 @@ def client(s3_url, bucket_proxy):
 
 @pytest.fixture
 def short_log(monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
 
 
 def wait_for_compaction():
@@ -126,7 +126,7 @@ def test_a_lease_whose_holder_is_gone_is_ended_by_another_client_whatever_its_cl
 
 
 def test_a_lease_that_ran_out_long_ago_is_not_waited_for_again(client, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "_CLOCK_SLACK_SECONDS", 0)
+    monkeypatch.setattr(log_catalog, "_CLOCK_SLACK_SECONDS", 0)
     holder = client()
     holder.commit(expect={}, put={"hold": b"x"}, lease=holder.grant(1))
     time.sleep(2.1)

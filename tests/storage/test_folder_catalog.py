@@ -15,7 +15,7 @@ import pytest
 
 from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
-from graphquilt.storage.catalog import bucket_catalog, folder_files
+from graphquilt.storage.catalog import folder_files, log_catalog
 from graphquilt.storage.catalog.commit_log import Commit, path_of
 from support.services import eventually
 
@@ -206,7 +206,7 @@ def test_a_home_that_was_copied_away_and_back_is_still_the_same(leased, tmp_path
 
 
 def test_a_reader_paused_within_a_listing_does_not_believe_a_commit_made_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", 4)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", 4)
     writer = Home(tmp_path).catalog()
     writer.commit(expect={}, put={"key": b"1"})
     reader = Home(tmp_path).catalog()

@@ -11,7 +11,7 @@ from graphquilt.cli import app
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError
 from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket, Listed
-from graphquilt.storage.catalog import CatalogDamagedError, bucket_catalog
+from graphquilt.storage.catalog import CatalogDamagedError, log_catalog
 from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import Listing, is_copy
 
@@ -78,8 +78,8 @@ class Client(BucketCatalog):
 
 @pytest.fixture(autouse=True)
 def short_log(monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
-    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 600)  # So a client writes before it looks.
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    monkeypatch.setattr(log_catalog, "_RECENT_SECONDS", 600)  # So a client writes before it looks.
 
 
 @pytest.fixture(autouse=True, params=["with the barrier", "before the barrier"])
@@ -236,7 +236,7 @@ def test_no_late_request_harms_a_home_that_was_restored_to_any_earlier_moment(ne
 
 @pytest.mark.parametrize("saved", [0, 1, 4, 7])
 def test_a_process_that_wakes_anywhere_in_a_restored_home_does_no_harm_there(saved, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 0)  # The restore outlasts a listing.
+    monkeypatch.setattr(log_catalog, "_RECENT_SECONDS", 0)  # The restore outlasts a listing.
 
     def restore_at(write):
         old, writes = Client(objects := {}), count()

@@ -19,7 +19,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
 from graphquilt.storage.blobs import removal
 from graphquilt.storage.bucket import Bucket
-from graphquilt.storage.catalog import CatalogReplacedError, bucket_catalog, log_end
+from graphquilt.storage.catalog import CatalogReplacedError, log_catalog, log_end
 from graphquilt.storage.catalog.commit_log import Listing
 from graphquilt.storage.catalog.ownership import catalog_identity
 from graphquilt.storage.formats import seal_sections
@@ -59,7 +59,7 @@ class Place:
 
 @pytest.fixture(params=["bucket", "folder"])
 def place(request, tmp_path, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     return Place(request.getfixturevalue("s3_url") if request.param == "bucket" else str(tmp_path))
 
 
@@ -73,7 +73,7 @@ def write(catalog, value, times):
 
 @pytest.mark.parametrize("new_commits", [0, 2, 9, 10, 11, 30])
 def test_a_client_of_an_emptied_home_changes_nothing_in_the_next(place, monkeypatch, new_commits):
-    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 600)  # So it writes before it looks.
+    monkeypatch.setattr(log_catalog, "_RECENT_SECONDS", 600)  # So it writes before it looks.
     old = place.client()
     write(old, b"old", 10)
     place.restore({})
@@ -90,7 +90,7 @@ def test_a_client_of_an_emptied_home_changes_nothing_in_the_next(place, monkeypa
 
 
 def test_a_client_that_is_ahead_of_a_restored_catalog_leaves_it_alone(place, monkeypatch):
-    monkeypatch.setattr(bucket_catalog, "_RECENT_SECONDS", 0)
+    monkeypatch.setattr(log_catalog, "_RECENT_SECONDS", 0)
     old = place.client()
     write(old, b"saved", 6)
     saved = place.objects()
@@ -284,7 +284,7 @@ def test_a_sweep_may_wake_at_any_step_in_a_folder_that_a_plain_copy_has_restored
         if dies:
             monkeypatch.setattr(removal, "crash_point", Mock(side_effect=SystemExit))
 
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     place = Place(str(home := tmp_path / "home"))
     sweep, _, saved = decide_to_sweep(place)
     shutil.copytree(home, tmp_path / "backup")
@@ -339,7 +339,7 @@ def test_no_late_deletion_reaches_a_folder_that_has_taken_the_place_of_the_catal
             subprocess.run("rm -r catalog/*", shell=True, cwd=tmp_path, check=True)
         shutil.copytree(tmp_path / "backup", tmp_path / "catalog", dirs_exist_ok=True)
 
-    monkeypatch.setattr(bucket_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
+    monkeypatch.setattr(log_catalog, "COMMITS_PER_CHECKPOINT", SHORT_LOG)
     place = Place(str(tmp_path))
     old = place.client()
     write(old, b"saved", SHORT_LOG + 1)

@@ -11,10 +11,11 @@ from typing import Final, TypeVar
 
 from graphquilt import children
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.catalog.bucket_catalog import Anchor, BucketCatalog
+from graphquilt.storage.catalog.bucket_catalog import BucketCatalog
 from graphquilt.storage.catalog.commit_log import FOLDER, Delete, Listing, Uptime
 from graphquilt.storage.catalog.folder_files import FolderFiles
 from graphquilt.storage.catalog.holds import ReaderLocks
+from graphquilt.storage.catalog.log_catalog import Anchor
 from graphquilt.storage.catalog.log_end import LogEnd
 from graphquilt.storage.durable import make_folder, sync_folder
 

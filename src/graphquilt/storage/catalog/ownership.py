@@ -210,5 +210,5 @@ class Decision:
 
 
 def _leaps(catalog: Catalog) -> int:
-    """Only a log has them. See `BucketCatalog.leaps`."""
+    """Only a log has them. See `LogCatalog.leaps`."""
     return getattr(catalog, "leaps", 0)
