@@ -53,7 +53,7 @@ def rerun(page: str, folder: Path) -> str:
         lines = "".join(line.rstrip() + "\n" for line in printed.splitlines())
         return f"```{example['language']}\n{code}```\n\n```text\n{lines}```\n"
 
-    shutil.copytree(ROOT / "examples", folder / "examples")
+    shutil.copytree(ROOT / "examples", folder / "examples", dirs_exist_ok=True)
     with contextlib.chdir(folder):
         return EXAMPLE.sub(run, (ROOT / page).read_text())
 
@@ -89,6 +89,7 @@ def test_the_readme_is_short():
 
 
 def test_every_example_in_the_tutorial_runs(tmp_path):
+    rerun("README.md", tmp_path)  # A newcomer comes from there, in the same folder.
     printed = check("docs/tutorial.md", tmp_path, tolerance=0.2)
     assert (
         len(
