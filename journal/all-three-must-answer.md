@@ -60,3 +60,9 @@ On real processes, one of three was resumed with its memory while a second came 
 The successors above were read against their originals, and ease no limit. `test_idle_callers.py` had been kept on three members because it once failed on four. That was [a bug of the proxy](bugs/x10b-strangers-crowd-etcd.md), and it runs on four now.
 
 A second reader found that test's crowd, limits and assertions unchanged by the move.
+
+## The proof, in short
+
+C is paused, and a snapshot is taken of the running A. In one history B then dies, and A and C wake. In another, A and B first confirm a commit,
+and then B dies and A is resumed from the snapshot. A and C have the same memories and disks in both, and hear the same silence, and a resumed machine's clock need not jump. So if they go on in the first, they lose the commit in the second.
+Other machines could tell them of it, but only while those keep their disks, and could not give it back if B's disk is lost.

@@ -55,3 +55,12 @@ The data need not fit in memory. On ten cores and 11 GB, 1.5 B edges and 79 M no
 | Memory for the processes | 1 GB, and for each core 0.5 GB in that run. Tasks may grow to `task_memory_gib` |
 | Memory for the page cache | **68 bytes a node**, and a GB to spare |
 | Traffic on the disk | 120 bytes an edge written, and up to 220 read. Use an SSD |
+
+## The guide to recommendations, on real logs
+
+On two real logs, the guide's code on orders alone puts graphquilt first (one run each). ALS was not tuned for any of the three, and our defaults were chosen with all three in view.
+
+| Recall@10 | Best sellers | ALS | graphquilt | ... without `time` |
+|---|---|---|---|---|
+| UCI's Online Retail, 385,000 purchases | .040 | .060 | **.092** | .055 |
+| Amazon Beauty, 199,000 reviews in their real order, on made-up days | .015 | .060 | **.088** | .070 |
