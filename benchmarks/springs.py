@@ -23,7 +23,7 @@ import pandas as pd
 import graphquilt
 from benchmarks.common import GRAPHQUILT, make_parser, print_table
 from graphquilt.reader import Run
-from graphquilt.runs.submission import new_run_id
+from graphquilt.runs.request import new_run_id
 
 K = 20
 Score = Callable[[Run], dict[str, pd.Series]]

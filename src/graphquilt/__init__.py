@@ -121,7 +121,7 @@ def embed(
     from graphquilt.inputs.table_formats import rereadable
     from graphquilt.progress import say
     from graphquilt.runs.dates import parse_date, parse_window
-    from graphquilt.runs.submission import Submission, new_run_id
+    from graphquilt.runs.request import Submission, new_run_id
 
     if workers is not None and workers < 1:
         raise UsageError(f"workers must be at least 1, found {workers}")

@@ -33,9 +33,10 @@ from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
+from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.runs.steps import Steps
-from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submission, Submitter
+from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submitter
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import CatalogDamagedError
 

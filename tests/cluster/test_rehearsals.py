@@ -17,7 +17,8 @@ from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.exporting.records import ExportRecord, Exports
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 from graphquilt.storage.catalog.etcd import as_text
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from tests.cluster.test_warnings import report

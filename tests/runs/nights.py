@@ -10,8 +10,9 @@ from graphquilt.home import Config
 from graphquilt.pipeline.facts import Census, RunFacts
 from graphquilt.runs.dates import DAY, Date
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
+from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import clean_up
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from support.inprocess import prepare, run
 
 FULL = Census(nodes={"shopper": 100}, edges={"bought": 1000})

@@ -11,7 +11,8 @@ from graphquilt.method.bias import Ranking
 from graphquilt.published.format import Manifest
 from graphquilt.runs import caches
 from graphquilt.runs.copies import Inventory, verify
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 
 
 def submit(nights, run_id):

@@ -16,8 +16,9 @@ from graphquilt.published.export.options import Baseline, ExportOptions
 from graphquilt.runs.dates import DAY, date_of_id, parse_date, parse_window
 from graphquilt.runs.exporting.records import ExportRecord, Exports
 from graphquilt.runs.metrics import RunMetrics
+from graphquilt.runs.request import Submission
 from graphquilt.runs.status import status
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from graphquilt.settings import CheckSettings, InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.shapes import edge_table

@@ -17,7 +17,8 @@ from graphquilt.home import Config
 from graphquilt.inputs.tables import canonical
 from graphquilt.pipeline.facts import DistinctEdges
 from graphquilt.runs.records import PastRun
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 from graphquilt.settings import InputSettings
 from graphquilt.tools.synth import Recipe, write_graph
 from support.shapes import edge_table

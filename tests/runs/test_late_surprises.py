@@ -9,8 +9,9 @@ from graphquilt.driver.recorder import End
 from graphquilt.errors import BadInputError, HeldError
 from graphquilt.home import Home
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import make_room
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
 
 

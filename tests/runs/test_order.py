@@ -15,8 +15,9 @@ from graphquilt.pipeline.facts import Census, Holdout, Recall
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.metrics import RunMetrics
+from graphquilt.runs.request import Submission
 from graphquilt.runs.status import status
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from graphquilt.storage.catalog.holds import space_key
 from graphquilt.storage.catalog.versions import MENDED
 from tests.runs.nights import FULL, HALF

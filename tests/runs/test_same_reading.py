@@ -13,7 +13,8 @@ from graphquilt.home import Config
 from graphquilt.inputs.splits import read_identities
 from graphquilt.published.format import Manifest
 from graphquilt.runs import patience
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 from tests.inputs.reading import all_rows, write
 
 MOSTLY_INTEGERS = "src,dst\ngift,1\n" + "".join(f"{number},1\n" for number in range(100))

@@ -6,7 +6,8 @@ import graphquilt
 from graphquilt.driver.recorder import End
 from graphquilt.errors import UsageError
 from graphquilt.home import Config
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 from graphquilt.settings import parse_toml
 from support.shapes import communities, edge_table
 

@@ -11,8 +11,9 @@ from graphquilt.runs import patience, submission
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import history_prefix, run_key
+from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import unknown_spaces
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from tests.local_cluster import eventually
 from tests.runs.nights import FULL, HALF
 

@@ -23,8 +23,9 @@ from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Config, Home
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs.ledger import Ledger, clock_key
+from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import make_room
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.submission import Submitter
 from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.bucket import Bucket
 from tests.export.looking import exported_run

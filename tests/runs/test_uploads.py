@@ -11,7 +11,8 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.submission import Submission, Submitter
+from graphquilt.runs.request import Submission
+from graphquilt.runs.submission import Submitter
 
 URL = "store://g"
 

@@ -19,6 +19,7 @@ from graphquilt.cli import (
     analysis,
     backups,
     cluster,
+    embedding,
     erasing,
     graphs,
     reading,
@@ -56,8 +57,8 @@ def _options(
 
 _COMMANDS: dict[str, list[Callable[..., None]]] = {
     "Runs": [
-        runs.run,
-        runs.follow,
+        embedding.run,
+        embedding.follow,
         runs.status,
         runs.runs,
         runs.cancel,
@@ -66,13 +67,20 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
         runs.pin,
         runs.unpin,
         erasing.erase,
-        runs.verify,
+        backups.verify,
     ],
     "Reading": [reading.export, reading.outputs, searching.recommend, searching.similar, serving.serve],
     "Analysis": [analysis.groups, analysis.explain, analysis.compare],
     "Graphs": [graphs.synth, graphs.upload, graphs.graphs],
     "Tools": [tools.demo, tools.plan, tools.evaluate, tools.report],
-    "Operating": [cluster.node, runs.metrics, backups.backup, backups.restore, runs.adopt, backups.upgrade],
+    "Operating": [
+        cluster.node,
+        runs.metrics,
+        backups.backup,
+        backups.restore,
+        backups.adopt,
+        backups.upgrade,
+    ],
 }
 for panel, commands in _COMMANDS.items():
     for command in commands:

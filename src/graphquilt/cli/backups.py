@@ -1,12 +1,15 @@
-"""The commands `backup` and `restore`, for a folder or a bucket, and `upgrade`."""
+"""The commands that look after what a home stores: `backup`, `restore`, `upgrade`, `verify` and `adopt`."""
 
+from contextlib import ExitStack, closing, suppress
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
 from typer import Argument, Option, echo
 
-from graphquilt.cli.options import HomeOption
-from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.cli.cluster import warn_of_a_weak_layout
+from graphquilt.cli.options import HomeOption, RunOption, open_ledger
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
 
 if TYPE_CHECKING:
@@ -24,6 +27,7 @@ IsWhole = Annotated[bool, Option("--is-whole", help="Vouch for a copy that has n
 AcceptCut = Annotated[bool, Option("--accept-cut", help="Take a cut catalog as far as it goes.")]
 PATIENCE_SECONDS: Final = 60
 """The lease of a driver that was just killed has ended by then."""
+PROBLEMS_LISTED = 20
 
 
 def backup(
@@ -89,3 +93,98 @@ def upgrade(home: HomeOption) -> None:
     was_old = upgrades.upgrade(home) if home.cluster else once_reached(home.storage.upgrade, PATIENCE_SECONDS)
     require_noted_end(home, "upgrade")
     echo(f"Upgraded {home.location}." if was_old else f"{home.location} is up to date.")
+
+
+def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = False) -> None:
+    """Read every copy of all that the home keeps, or of one run's blobs. Exits 0 only if all are sound."""
+    from graphquilt.inputs.stored import StoredGraphs
+    from graphquilt.progress import say
+    from graphquilt.runs import copies
+    from graphquilt.runs.noted_end import require_noted_end
+    from graphquilt.runs.status import chosen_run
+    from graphquilt.storage.catalog.commit_log import NotWrittenError
+
+    home = Home(home.location, is_reader=True)
+    warn_of_a_weak_layout(home)
+    verdicts: dict[str, copies.Verdict] = {}
+    if not home.cluster:
+        if accept_cut:
+            home.storage.accept_cut()
+        if run_id is None:
+            home.storage.require_readable()
+            home.storage.guard_if_put_back()
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
+        has_only_graphs = not (run_id or ledger.runs()) and StoredGraphs(ledger.catalog, blobs).urls()
+        record = None if has_only_graphs else chosen_run(ledger, run_id, blobs)
+        absent = copies.absent_stores(blobs, say)
+        verified = []
+        if record:
+            with suppress(AccessDeniedError, NotWrittenError):
+                stack.callback(ledger.hold(record.night).release)
+            if lock := ledger.holds.lock(record.space):  # Unlike a hold, that outlasts a pause.
+                stack.enter_context(lock)
+            verdict = copies.verify(ledger, blobs, record, absent)
+            if ledger.stored(record.night) is None:
+                raise GraphquiltError(f"run {record.id} was deleted while it was being verified")
+            verdicts[f"run {record.id}" + ("" if verdict.problems else f" ({record.state})")] = verdict
+            verified = verdict.refs
+        if run_id is None and (verdict := copies.verify_the_rest(ledger, blobs, verified, absent)).refs:
+            verdicts["the rest of the home"] = verdict
+        for remark in copies.remarks(ledger, blobs, absent) if run_id is None else ():
+            echo(f"note: {remark}")
+        each = "one copy" if blobs.copies == 1 else f"{blobs.copies} copies"
+    uncounted = f", not counting any on {', '.join(absent)}, which gave no answer" if absent else ""
+    failures = []
+    for what, (refs, problems) in verdicts.items():
+        for problem in problems[:PROBLEMS_LISTED]:
+            echo(problem)
+        if problems:
+            found = f"{len(problems):,} problem(s) with the copies of its {len(refs):,} blobs"
+            failures.append(f"{what} is not sound: {found}")
+        else:
+            found = f"{len(refs):,} blobs, {sum(ref.size for ref in refs) / 1e6:,.1f} MB, {each} of each"
+            echo(f"{what} is sound: {found}{uncounted}")
+    if failures:
+        raise GraphquiltError("; ".join(failures) + uncounted)
+    try:
+        if not home.cluster:
+            home.storage.mend_the_logs_end()
+    except AccessDeniedError:  # This command has changed nothing, so it has nothing to confirm.
+        echo("note: catalog/last-commit is behind. `verify` mends that with keys that may write")
+    except GraphquiltError:
+        require_noted_end(home)
+
+
+def adopt(
+    home: HomeOption,
+    # Frees the room that a lost catalog's runs take; how much was not measured. Off, because they may be the
+    # last copies. Give it once no backup of that catalog will be restored. See journal/identity.md.
+    delete_unknown: Annotated[
+        bool, Option("--delete-unknown", help="Also delete, for good, what the catalog does not know.")
+    ] = False,
+) -> None:
+    """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
+    from graphquilt.runs.ledger import Ledger
+    from graphquilt.runs.retention import free_abandoned, sweeper, unknown_spaces
+    from graphquilt.runs.unknown import give_up, preserve
+
+    if not (home.exists() or Path(home.location).is_dir()):
+        raise UsageError(f"there is no home at {home.location}")
+    with closing(home.catalog(start_over=True)) as catalog, closing(home.blobs()) as blobs:
+        missed = blobs.adopt()
+        sweep = sweeper(ledger := Ledger(catalog), blobs)
+        unknown = unknown_spaces(ledger, blobs)
+        if delete_unknown:
+            for space in unknown:
+                sweep(space, ())
+            free_abandoned(ledger, blobs)
+            blobs.require_swept()
+            give_up(ledger)
+        else:
+            preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.
+    if unknown:
+        fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
+        echo(f"{len(unknown)} space(s) that this catalog does not know {fate}: {', '.join(unknown[:3])}, ...")
+    if missed:
+        raise UnavailableError(f"no answer came from {', '.join(missed)}: repeat this when they are back")
+    echo("The stores belong to this catalog.")

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Option, echo, secho
 
 import graphquilt
-from graphquilt.cli import graphs, runs
+from graphquilt.cli import embedding, graphs
 from graphquilt.cli.options import HomeOption, JsonOption, OptionalHome, RunOption
 from graphquilt.errors import UsageError
 from graphquilt.home import Config, Home
@@ -39,7 +39,7 @@ def demo(
         _heading("1. Generate a shop's graph, with planted communities, a hub and fraud rings")
         graphs.synth(str(graph), edges)
         _heading(f"2. Cut it into {PARTITIONS} partitions, train each alone, align, stitch and publish")
-        runs.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
+        embedding.run(str(graph), home, run_id="demo", partitions=PARTITIONS)
         _heading("3. Score the vectors against what was planted")
         evaluate(graph, home)
         _heading("4. Look at some neighbours. The run never saw the communities or the rings")

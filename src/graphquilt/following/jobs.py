@@ -30,8 +30,8 @@ from graphquilt.published.format import read_outline
 from graphquilt.runs.dates import DAY, date_of_id
 from graphquilt.runs.ledger import Ledger, past_key
 from graphquilt.runs.records import RunOptions, RunRecord
+from graphquilt.runs.request import Submission
 from graphquilt.runs.steps import Steps, Tip
-from graphquilt.runs.submission import Submission
 from graphquilt.runs.windows import Input, bounded
 from graphquilt.settings import Frozen, Seconds
 from graphquilt.storage.blobs import Blobs

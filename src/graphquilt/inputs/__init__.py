@@ -8,11 +8,13 @@ naming         tells data from markers, and refuses the folders that would be mi
 commits        leaves out the files that their writer has not committed, or has replaced
 table_formats  finds the files of Delta, Iceberg and tables in memory
 iceberg        opens an Iceberg table without obeying its properties
+iceberg_deletes reads its delete files
 deletions      records the rows that those have deleted without rewriting a file
 files          reads a file's bytes from a disk, a bucket or blobs, and copies them into blobs
 known          spares it the files that the last snapshot had
 roster         lists the files that it saw, for the steps on its run
 stored         keeps a graph's files in the home, for many runs
+text_layout    finds the delimiter and the header of text
 schema         decides which of a file's columns supplies each value
 id_kinds       decides whether the ids in text are integers
 spans          tells what a window on time does to rows that are not read

@@ -30,9 +30,9 @@ from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate
 
 
-def find_files(source: str, holds: FileKind = "edges", version: int | None = None) -> list[SourceFile]:
+def find_files(source: str) -> list[SourceFile]:
     """Like `list_files`, for a caller who wants all their rows. Compressed text is unpacked."""
-    files = list_files(source, holds, version, Sieve())
+    files = list_files(source, "edges", None, Sieve())
     naming.refuse_flawed(files)
     return in_parallel(partial(text.decompressed, spool=Spool()), files)
 

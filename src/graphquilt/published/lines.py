@@ -15,6 +15,7 @@ from graphquilt.errors import BadInputError
 from graphquilt.inputs import text
 from graphquilt.inputs.files import CODECS, SourceFile, format_suffix, open_file
 from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.text_layout import LONGEST_LINE
 from graphquilt.inputs.values import NULL_WORDS
 from graphquilt.kernels.columns import Mask
 from graphquilt.paths import refuse_secrets
@@ -133,7 +134,7 @@ def _unquoted(lines: pa.Array) -> pa.Array:
 
 
 def _top(file: SourceFile) -> bytes:
-    return bytes(file.read(0, min(file.size, text.LONGEST_LINE)))
+    return bytes(file.read(0, min(file.size, LONGEST_LINE)))
 
 
 def _tail(file: SourceFile) -> bytes:

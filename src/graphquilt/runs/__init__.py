@@ -1,13 +1,33 @@
 """The life of a run: how it is recorded, published and finally deleted.
 
-records, ledger    what the catalog holds about runs, and every change that can be made to it
-submission         how a client queues a run, or rejoins one
-checks, promotion  whether a complete run becomes current, or is held
-exporting/         when a run is exported, and by whom
-status             what people are shown
-retention          what is deleted, and when
-copies             whether blobs have all their copies, and what is lost
-patience           how long anything waits for machines that do not answer
+What the catalog holds:
 
-Carrying a run out is the work of `graphquilt.driver`.
+records, ledger    the records of runs, and every change that can be made to them
+receipt_batches    the receipts of their tasks
+steps, stepping    the steps that are laid on a night, and how one is published
+
+A run begins:
+
+request            what the user asks for; `dates` and `windows` give it a time
+submission         how a client queues a run, or rejoins one
+fitting            whether its settings fit its graph
+caches, sharing    what it may use of an earlier run
+forgetting         whether it must train from nothing
+
+It ends:
+
+checks, recall     whether it looks wrong beside the current run
+promotion, undated whether it becomes current, or is held
+exporting/         when it is exported, and by whom
+status, metrics    what people are shown
+
+Its data is looked after:
+
+retention          what is deleted, and when; `cancelling` and `keepers` do that for a cancelled run
+unknown            what is kept although the catalog does not know it
+erasing            what may still hold an erased node
+copies             whether blobs have all their copies, and what is lost
+backups            copying a home, and restoring one; `noted_end` lets a plain copy be checked
+
+`patience` says how long anything waits. Carrying a run out is the work of `graphquilt.driver`.
 """

@@ -3,13 +3,11 @@
 import errno
 import logging
 import math
-import re
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Final, TypeAlias, TypeVar
 
@@ -31,19 +29,19 @@ from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
-from graphquilt.inputs.tables import Graph, canonical, location, name_of, tables_of
-from graphquilt.published.export.options import ExportOptions
+from graphquilt.inputs.tables import canonical, location, name_of, tables_of
 from graphquilt.runs import forgetting, promotion, undated
 from graphquilt.runs.copies import are_readable
-from graphquilt.runs.dates import Date, date_of_id
+from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, named_step_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
+from graphquilt.runs.request import Submission, amended, check_dates, check_settings, with_economies
 from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
-from graphquilt.settings import CheckSettings, RunSettings
+from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT, polling
 from graphquilt.storage.catalog.holds import Hold
@@ -51,7 +49,6 @@ from graphquilt.storage.catalog.holds import Hold
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-_RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
 POLL_SECONDS: Final = 0.1
 REMINDER_SECONDS: Final = 60.0
 OVERDUE_SECONDS: Final = 60.0
@@ -63,52 +60,7 @@ _LAYOUT_SLACK: Final = 0.1
 """A graph whose size wavers by this share keeps its layout, and so its cut and its cache."""
 
 
-def new_run_id() -> str:
-    return f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime())}-{secrets.token_hex(2)}"
-
-
-@dataclass(frozen=True)
-class Submission:
-    """What the user asked for."""
-
-    source: Graph
-    run_id: str = field(default_factory=new_run_id)
-    overrides: Mapping[str, object] = field(default_factory=dict)
-    """The settings that were given as flags."""
-    # Starts a new space, which owes nothing to earlier nights. On sound nights it gains nothing: ten
-    # continued ones had 1.1% more recall, at 4d30587. Off, because its vectors cannot be compared with last
-    # night's. Turn it on for an unrelated graph. See journal/every-node-every-night.md.
-    fresh: bool = False
-    # Trains from nothing and is turned onto the last run, which leaves no trace of erased rows. Off, because
-    # it moves every vector, and comes by itself within `forget_days` of an erasure. Turn it on if that is too
-    # late. See journal/a-night-that-forgets.md.
-    forget: bool = False
-    # Lays the new rows over the current night as a step, at a cost that does not grow with the graph. Off,
-    # because it trains nothing and forgets no row. Turn it on between nights.
-    # See journal/a-spring-between-nights.md.
-    incremental: bool = False
-    # Ignores the last run's cache, and so replaces it. It changes no bit. Off, because it reads every file
-    # again. Turn it on to check the cache, or if `verify` finds it damaged. See journal/the-cache.md.
-    reread: bool = False
-    promote: bool = True
-    date: Date | None = None
-    window: int | None = None
-    """In seconds."""
-    backfill: bool = False
-    deadline: float | None = None
-    export: ExportOptions | None = None
-
-    def __post_init__(self) -> None:
-        if not _RUN_ID.fullmatch(self.run_id):
-            raise UsageError(f"a run ID must match {_RUN_ID.pattern}, and {self.run_id!r} does not")
-        if self.fresh and self.incremental:
-            raise UsageError("a run cannot be both fresh and incremental")
-        if self.forget and (self.fresh or self.incremental):
-            raise UsageError(f"a run cannot both forget and be {'fresh' if self.fresh else 'incremental'}")
-
-
 _Files: TypeAlias = set[tuple[str, str]]
-_ECONOMIES = {"low_memory", "low_disk"}
 
 
 class _SnapshotLostError(Exception):
@@ -478,17 +430,17 @@ class Submitter:
 
     def _rejoin(self, request: Submission, settings: RunSettings) -> RunRecord:
         record = self._ledger.run(request.run_id)
-        _check_settings(request, settings, self._config.run.model_fields_set, record)
-        _check_dates(request, record)
+        check_settings(request, settings, self._config.run.model_fields_set, record)
+        check_dates(request, record)
         source = self._input(request, record.terms)
         only = self._as_recorded(source, record)
         if request.export and (census := promotion.census(self._ledger, record)):
             require_relation(request.export, census.edges)  # A driver that is under way does not ask again.
         while (stored := self._ledger.find(request.run_id)).record.is_resumable:
             stored = stored._replace(record=self._with_whole_snapshot(stored.record, source, only))
-            stored = stored._replace(record=_with_economies(stored.record, settings))
+            stored = stored._replace(record=with_economies(stored.record, settings))
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
-            terms = _amended(stored.record.terms, request, self._config.checks)
+            terms = amended(stored.record.terms, request, self._config.checks)
             put = _export_entry(stored.record, request)
             if terms.deadline:
                 used = self._ledger.seconds_used(stored.record)
@@ -584,14 +536,6 @@ def _outline(snapshot: Snapshot) -> tuple[object, ...]:
     return snapshot.fingerprint, snapshot.splits, snapshot.edge_rows, snapshot.node_rows, snapshot.erased
 
 
-def _with_economies(run: RunRecord, settings: RunSettings) -> RunRecord:
-    """They change no bit, so they may be turned on for a run that ran out of memory or of disk."""
-    changed = run.spec.settings.model_copy(
-        update={name: True for name in _ECONOMIES if getattr(settings, name)}
-    )
-    return run.changed(spec=run.spec.model_copy(update={"settings": changed}))
-
-
 def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
     """This goes in the commit that queues the run, since the run goes on if its client then dies."""
     return ExportRecord.of(run, request.export, with_run=True).stamped().entry() if request.export else {}
@@ -602,54 +546,3 @@ def _is_overdue(run: RunRecord) -> bool:
     return time.time() - (run.terms.timed_from or run.snapshot_cost.started) >= (
         run.terms.deadline or math.inf
     )
-
-
-def _amended(terms: RunOptions, request: Submission, checks: CheckSettings) -> RunOptions:
-    """Whoever repeats a run's ID may give it another deadline or other limits, or ask for it to be held."""
-    changes = {
-        "promote": terms.promote and request.promote and not request.backfill,
-        "backfill": terms.backfill or request.backfill,
-        "deadline": request.deadline or terms.deadline,
-        "checks": checks,
-    }
-    return terms.model_copy(update=changes)
-
-
-def _check_dates(request: Submission, record: RunRecord) -> None:
-    """A night that failed or came too late may become a backfill, if it has read nothing after its date."""
-    if request.date and request.date != record.date:
-        raise UsageError(f"run {record.id} has the date {record.date}, not {request.date}: use a new run ID")
-    if request.window and request.window != record.terms.window:
-        raise UsageError(f"run {record.id} has another window: use a new run ID")
-    is_open = record.is_resumable or promotion.as_backfill(record)
-    if request.backfill and is_open and not record.terms.backfill and not _ends_in_time(record):
-        raise UsageError(f"run {record.id} was not begun as a backfill: use a new run ID")
-
-
-def _ends_in_time(run: RunRecord) -> bool:
-    snapshot = run.spec.snapshot
-    if not run.date:
-        return snapshot.has_times
-    if not snapshot.has_times or (snapshot.until or math.inf) <= run.date.end:
-        return True
-    return bool(run.census and not run.census.stray_times and (run.newest_edge or 0) < run.date.end)
-
-
-def _check_settings(request: Submission, settings: RunSettings, in_file: set[str], record: RunRecord) -> None:
-    """A flag need not be repeated. Any other setting must be as it was, even if the file no longer has it."""
-    every = RunSettings.model_fields.keys()
-    flags = every if record.terms.flags is None else record.terms.flags
-    compared = {*request.overrides, *in_file, *(every - flags)} - _ECONOMIES
-    recorded = {**record.spec.settings.model_dump(), "partitions": record.partitions}
-    for name in sorted(compared):
-        value = getattr(settings, name)
-        if value not in (recorded[name], getattr(record.spec.settings, name)):
-            raise UsageError(f"run {record.id} has {name} = {recorded[name]}, not {value}: use a new run ID")
-    if record.spec.is_incremental and not request.incremental:
-        raise UsageError(f"run {record.id} is incremental: repeat it as such, or use a new run ID")
-    if request.forget and record.spec.continues:
-        raise UsageError(
-            f"run {record.id} continues run {record.continues}, and does not forget: use a new run ID"
-        )
-    if request.fresh and record.continues:
-        raise UsageError(f"run {record.id} continues run {record.continues}, so it cannot be fresh")

@@ -8,18 +8,8 @@ import time
 from collections.abc import Callable, Collection
 from typing import Final
 
-from graphquilt.storage.catalog import (
-    HomeRestoredError,
-    barrier,
-)
-from graphquilt.storage.catalog.commit_log import (
-    FENCE,
-    Commit,
-    Files,
-    NotWrittenError,
-    ReadOnly,
-    State,
-)
+from graphquilt.storage.catalog import HomeRestoredError, barrier
+from graphquilt.storage.catalog.commit_log import FENCE, Commit, Files, NotWrittenError, ReadOnly, State
 from graphquilt.storage.catalog.log_catalog import LogCatalog
 from graphquilt.storage.catalog.log_end import End, LogEnd
 from graphquilt.storage.catalog.versions import FORMAT, UNSTATED, require_format

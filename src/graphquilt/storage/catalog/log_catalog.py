@@ -14,13 +14,7 @@ from typing import Final, NamedTuple, Self, TypeVar
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
 from graphquilt.storage.bucket import in_parallel
-from graphquilt.storage.catalog import (
-    ABSENT,
-    RENEWALS,
-    CatalogDamagedError,
-    CatalogReplacedError,
-    Entry,
-)
+from graphquilt.storage.catalog import ABSENT, RENEWALS, CatalogDamagedError, CatalogReplacedError, Entry
 from graphquilt.storage.catalog.commit_log import (
     CHECKPOINT,
     FOLDER,
