@@ -13,7 +13,7 @@ from graphquilt.kernels import elementary, fixed_point
 from graphquilt.kernels.columns import F32, I8, I64, Mask
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, svd, unit
 from graphquilt.kernels.randomness import random_vectors
-from graphquilt.method import handles, procrustes, tuning, witnesses
+from graphquilt.method import handles, procrustes, sentinels, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.settings import DIMENSION, USUAL_ALIGNMENT_LIMIT
 
@@ -40,9 +40,9 @@ def error_of_round(arcs: Arcs, table: I8, vectors: F32) -> float:
     after = unit(vectors[rows])
     if procrustes.directions(after) < procrustes.directions(before) / 2:
         return 1.0
-    error = witnesses.distance(after, before)
+    error = sentinels.distance(after, before)
     if error > USUAL_ALIGNMENT_LIMIT / 2:
-        return min(error, witnesses.distance(after, _whitened(before)), 1.0)
+        return min(error, sentinels.distance(after, _whitened(before)), 1.0)
     return error
 
 

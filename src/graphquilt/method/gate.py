@@ -4,7 +4,7 @@ The error is the worst of three tests, each scaled so that chance scores 1. They
 land where the frame has them, whether ordinary nodes are near their neighbours, and whether those still face
 the way in which they started. A held-out anchor is placed by other anchors, and so says little of the
 ordinary nodes. Which anchors can be a test is settled before training, from the frame alone. Where no test
-can be made, the error is None. In every case `witnesses` then follows the vectors through the stitch.
+can be made, the error is None. In every case `sentinels` then follows the vectors through the stitch.
 
 The vectors are judged again exactly as they are published, by a sample of arcs that are called *probes*. A
 probe's tail should be nearer to its head than a *fellow* is, which is the tail of another probe from the same
@@ -25,8 +25,8 @@ from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.landmarks import linked, seals_of
 from graphquilt.method.model import Model
+from graphquilt.method.sentinels import Sentinels
 from graphquilt.method.subgraph import Subgraph
-from graphquilt.method.witnesses import Witnesses
 from graphquilt.settings import DIMENSION, USUAL_ALIGNMENT_LIMIT
 
 Integer = TypeVar("Integer", np.int32, np.int64)
@@ -97,7 +97,7 @@ def choose_held_out(candidates: I64, informative_ties: I64) -> I64:
     return best_first[:count]
 
 
-def align(subgraph: Subgraph, model: Model, started: Witnesses) -> Alignment:
+def align(subgraph: Subgraph, model: Model, started: Sentinels) -> Alignment:
     """Fit the rotation to the anchors that are not held out, and test it.
 
     `started` has some of the nodes as they were before training.
@@ -213,7 +213,7 @@ def _ranking_errors(subgraph: Subgraph, model: Model) -> tuple[float | None, flo
 
 
 def _turning_error(
-    subgraph: Subgraph, model: Model, started: Witnesses, fitted: procrustes.Fit
+    subgraph: Subgraph, model: Model, started: Sentinels, fitted: procrustes.Fit
 ) -> float | None:
     """Whether the ordinary nodes still face the way in which they started, which was in the frame's space.
 
@@ -236,7 +236,7 @@ def _turning_error(
     return error_of(multiply(vectors, fitted.rotation))
 
 
-def _have_anchors_strayed(subgraph: Subgraph, model: Model, started: Witnesses) -> bool:
+def _have_anchors_strayed(subgraph: Subgraph, model: Model, started: Sentinels) -> bool:
     """Whether nearly all are far from their frame vectors, and from all that could have drawn them away.
 
     That is the mean of an anchor's ordinary neighbours, or the place where any node's neighbours started.

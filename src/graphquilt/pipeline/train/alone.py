@@ -16,8 +16,8 @@ from graphquilt.kernels.linalg import multiply
 from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, starts, training, tuning
 from graphquilt.method.model import in_blocks
+from graphquilt.method.sentinels import Sentinels
 from graphquilt.method.subgraph import Anchors, Subgraph
-from graphquilt.method.witnesses import Witnesses
 from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
@@ -112,16 +112,16 @@ def _make_attempt(
     for subgraph in subgraphs:
         model, objective, speeds = starts.from_frame(subgraph, seed, anchors_fixed=attempt.recut)
         rows = subgraph.owned
-        started = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=rows)
+        started = Sentinels.of(model, subgraph.handles, subgraph.arcs, among=rows)
         training.train(model, objective, phase, speeds, seed, task.threads)
         rotation, error = gate.align(subgraph, model, started)
-        witnesses = Witnesses.of(model, subgraph.handles, subgraph.arcs, among=rows)
+        sentinels = Sentinels.of(model, subgraph.handles, subgraph.arcs, among=rows)
         if subgraph.waiting is not None:
             rows = rows[~fixed_point.has_vector(subgraph.last_night)]
         for some in in_blocks(rows):
             codes[some] = quantization.coarsen(multiply(model.vectors(some), rotation))
         # What is saved must be what the gate has judged.
-        spoiled = witnesses.turned(rotation).error(codes)
+        spoiled = sentinels.turned(rotation).error(codes)
         errors += [
             error,
             spoiled if spoiled > gate.limit_after_training(settings.max_alignment_error) else None,

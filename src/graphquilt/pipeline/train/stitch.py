@@ -16,8 +16,8 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method import gate, stitching, strain, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
+from graphquilt.method.sentinels import Sentinels, wrecked
 from graphquilt.method.tuning import Phase
-from graphquilt.method.witnesses import Witnesses, wrecked
 from graphquilt.pipeline.common import CoarseVectors, Embedding, Graph
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.history import Night
@@ -195,19 +195,19 @@ def _train_until_passed(
     arcs = graph.arcs
     # An attempt whose vectors passed here, and then failed as they would be published, is spent.
     errors = list(task.spec.failed_inspections.get(task.index, ())) if is_last else []
-    witnesses = Witnesses.of(model, graph.handles, arcs, among=judged)
+    sentinels = Sentinels.of(model, graph.handles, arcs, among=judged)
     before, log_z = model.table[: arcs.nodes].copy(), model.log_z.copy()
     astray = 0
     for attempt in ATTEMPTS[len(errors) :]:
         train(attempt, model)
         codes = finish()
-        error = witnesses.error(codes)
+        error = sentinels.error(codes)
         if is_last:
             error = max(error, gate.probed_error(model, graph.handles, arcs, codes) or 0)
             if astray := _count_wrecked(before, model, codes, graph, judged):
                 error = max(error, _OF_A_WRECKED_NODE)
         error = max(
-            error, witnesses.share_astray(codes) / (_ASTRAY_AT_THE_END if is_last else _ASTRAY_EARLIER)
+            error, sentinels.share_astray(codes) / (_ASTRAY_AT_THE_END if is_last else _ASTRAY_EARLIER)
         )
         if error <= attempt.share_of_threshold * threshold:
             return codes

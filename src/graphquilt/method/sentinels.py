@@ -1,7 +1,7 @@
 """The test that needs no probes: whether a partition's vectors carry on from some that have passed the gate.
 
-A *witness* is a sampled node, with its vector and the mean of its neighbours' from before a round of
-training. Afterwards it should be nearer to one of those than the other witnesses are. Noise, a shuffle, a
+A *sentinel* is a sampled node, with its vector and the mean of its neighbours' from before a round of
+training. Afterwards it should be nearer to one of those than the other sentinels are. Noise, a shuffle, a
 rotation and a collapse all score about 1, whatever the graph's shape and however small the partition is.
 
 Nothing mends what the last round spoils, so there every node is also followed by itself: see `wrecked`.
@@ -19,7 +19,7 @@ from graphquilt.method import handles, routing, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model
 
-_MOST_WITNESSES = 1024
+_MOST_SENTINELS = 1024
 _CLEARLY_NEARER = 0.4
 _ASTRAY_BY_CHANCE = 3
 """So many do not count, or one odd node would fail a tiny partition."""
@@ -28,7 +28,7 @@ _SHARE_ADRIFT = 0.001
 """So many nodes may have moved together: a sound pair or a chain's end may, in a huge graph."""
 
 
-class Witnesses(NamedTuple):
+class Sentinels(NamedTuple):
     rows: I32
     has_arcs: Mask
     own: F32
@@ -39,7 +39,7 @@ class Witnesses(NamedTuple):
         """Nodes without arcs never move and would hide what befell the others, so they are sampled apart."""
         has_arcs = arcs.counts() > 0
         groups = among[has_arcs[among]], among[~has_arcs[among]]
-        rows = np.concatenate([group[:: len(group) // _MOST_WITNESSES + 1] for group in groups])
+        rows = np.concatenate([group[:: len(group) // _MOST_SENTINELS + 1] for group in groups])
         around = arcs.of_nodes(rows).normalised(handles.damping(nodes)).sums(model.table)
         return cls(rows, has_arcs[rows], model.vectors(rows), unit(around))
 
