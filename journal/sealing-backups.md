@@ -26,7 +26,7 @@ A backup by 0.4 has no seal, verified or not.
 
 **Tried** on 250 copies of a home with a restore and a rollback, each cut at a random point in one of four orders. A reader got the right run from 151, an error from 99, and the rejected run from none.
 
-**Not done:** writing `last-commit` less often, for a store that takes one write a second to a name. A driver that is killed would leave more commits that a copy can lack unseen, and a write that trails could land in a bucket that was put back.
+**Done [later](bugs/pu2-a-note-a-second.md), and only where the store asks for it:** writing `last-commit` less often, for a store that takes one write a second to a name. A driver that is killed would leave more commits that a copy can lack unseen, and a write that trails could land in a bucket that was put back.
 
 ## A bucket that is copied back (kn19)
 

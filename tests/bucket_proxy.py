@@ -44,6 +44,8 @@ class BucketProxy:
         """The method and path of every request so far. A listing has the method LIST, and its prefix."""
         self.conflicts: Callable[[str], bool] = lambda path: False
         """Whether a conditional write is answered with 409, and not carried out."""
+        self.is_too_often: Callable[[str, str], bool] = lambda method, path: False
+        """Whether a request is answered with 429, and not carried out."""
         self.upstream = urlsplit(upstream).netloc
         self.chance = random.Random(seed)
         self._server = _Server(("127.0.0.1", 0), _Handler)
@@ -92,6 +94,9 @@ class _Handler(BaseHTTPRequestHandler):
         [fate] = proxy.chance.choices([*shares, "answered"], [*shares.values(), 1 - sum(shares.values())])
         if fate == "throttled":
             self._answer(HTTPStatus.SERVICE_UNAVAILABLE, {"Content-Length": str(len(SLOW_DOWN))}, SLOW_DOWN)
+            return
+        if proxy.is_too_often(*request):
+            self._answer(HTTPStatus.TOO_MANY_REQUESTS, {"Content-Length": str(len(SLOW_DOWN))}, SLOW_DOWN)
             return
         if self.headers.get("If-None-Match") == "*" and proxy.conflicts(request[1]):
             self._answer(HTTPStatus.CONFLICT, {"Content-Length": str(len(CONFLICT))}, CONFLICT)

@@ -23,7 +23,7 @@ Their fixes took four decisions: [keeping older releases out](../keeping-older-r
 | What the limits admitted | [k5](k5-a-refresh-kept-outgrown-counts.md), [k17](k17-groups-of-centres-hid-the-best.md), [k31](k31-a-paused-restore-switched-to-a-copy-that-had-gone.md), [kn1](kn1-an-appended-part-was-left-out.md), [kn2](kn2-empty-text-parts-passed.md), [kn3](kn3-a-feed-stopped-beside-another.md), [kn4](kn4-a-lost-oldest-day-passed.md), [kn5](kn5-a-shuffled-day-passed.md), [kn6](kn6-wrong-times-blocked-the-sound-nights.md), [kn7](kn7-null-became-a-product.md), [kn11](kn11-no-worker-without-the-catalog.md), [kn12](kn12-a-server-cut-off-from-the-catalog-lost-its-run.md), [kn14](kn14-one-member-permitted-a-saved-partition.md), [kn15](kn15-an-empty-machine-vouched-for-a-snapshot.md), [kn17](kn17-a-large-catalogue-flooded-the-lists.md), [kn18](kn18-a-wrecked-refresh-passed.md), [kn19](kn19-the-runbook-restored-a-bucket-by-hand.md), [kn20](kn20-a-paused-reader-lost-its-run.md), [kn21](kn21-a-sound-store-lost-a-confirmed-upload.md), [kn22](kn22-an-export-landed-on-a-workers-disk.md), [kn23](kn23-a-ninth-relation-was-flooded.md), [kn24](kn24-the-judges-lists-were-not-real-ones.md), [kn25](kn25-verify-said-nothing-of-a-lost-cache.md), [kn26](kn26-idle-strangers.md), [kn28](kn28-a-rollback-of-0.3-was-confirmed-and-lost.md), [kn30](kn30-the-documents-differed-on-12.0.md), [kn31](kn31-one-reader-ended-anothers-hold.md), [kn34](kn34-a-lost-second-day-passed.md) |
 | Found by an outside test | [A server stopped following, and a step became a night](a-server-stopped-following.md) |
 | Found by the fault tests | [`verify` saw one copy, once](a-verify-saw-one-copy-once.md) |
-| Found on the way to 0.5.1 | [rd3](rd3-an-unreadable-note-stopped-every-commit.md), [rd4](rd4-a-copy-without-its-restore-is-backed-up.md), [rd1](rd1-verify-filled-the-gap-that-it-refused.md), [rd2](rd2-an-opened-copy-cannot-be-finished.md), [rb7](rb7-advice-that-had-been-followed.md), [rb8](rb8-a-retry-exports-what-0-3-rolled-back.md), [rc1](rc1-a-moments-room-costs-a-member-its-vote.md), [qa1](qa1-one-failure-of-rays-client-server.md), [rb3](rb3-verify-made-no-spares.md), [rb4](rb4-verify-missed-a-lost-note.md), [rb6](rb6-a-readers-verify-failed.md), [ra1](ra1-days-lost-after-few-stores-were-open.md), [ra2](ra2-a-long-loss-after-a-quiet-day.md), [ra3](ra3-a-live-table-is-heir-to-any-archive.md), [ra4](ra4-an-archived-successor-was-no-heir.md), [ra5](ra5-a-zstd-list-with-a-tail-of-zeros.md), [qb2](qb2-an-interrupted-restore-is-not-repeated.md), [qb3](qb3-a-restore-dropped-a-readers-hold.md), [qb4](qb4-a-full-disk-cost-a-member-its-vote.md), [cl1](cl1-a-write-off-left-out-a-tables-inputs.md), [cl2](cl2-status-advised-a-restart-for-an-older-member.md), [hm1](hm1-groups-passed-over-an-error.md), [hm2](hm2-a-refused-restore-had-switched.md), [hm3](hm3-a-reader-made-a-cut-copy-look-whole.md), [k28](k28-a-slow-store.md), [k38](k38-growth-was-taken-for-erasure.md), [k38](k38-missed-floors.md), [qb1](qb1-witnesses-in-two-zones.md), [qc1](qc1-another-users-blobs-were-never-deleted.md), [qc2](qc2-a-restore-let-a-rolled-back-run-be-marked.md), [qc3](qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), [qc4](qc4-reduced-vectors-turned-after-an-upgrade.md), [qc5](qc5-a-night-exported-what-0-3-had-rolled-back.md), [qc6](qc6-a-restored-run-refused-its-own-export.md), [qc7](qc7-adopt-deleted-a-cache-that-was-handed-on.md), [qc8](qc8-a-backup-did-without-what-retention-took.md), [qc9](qc9-a-table-without-workers-kept-the-turn.md), [qd1](qd1-a-sixth-store-let-lost-days-pass.md), [qd2](qd2-a-live-table-hid-another-feeds-stop.md), [qd3](qd3-a-longer-loss-passed.md), [qd4](qd4-one-erased-person-was-a-lost-day.md), [qd5](qd5-a-sound-gzip-was-half-written.md), [qd6](qd6-orders-in-delivery-hide-an-heir.md), [qd7](qd7-a-large-list-hid-a-failed-writer.md), [qe2](qe2-an-exported-refresh-was-taken-for-a-night.md), [qe3](qe3-a-table-wiped-a-killed-nights-scratch.md), [qe4](qe4-tls-cut-a-slow-answer-short.md), [qe5](qe5-a-night-is-backfilled-only-once.md), [rb1](rb1-a-late-writer-deleted-its-repeats-mark.md), [rb2](rb2-a-restore-hid-a-nights-delivery.md), [f22](f22-a-traceback-for-a-lost-scheduler.md), [zb1](zb1-replaced-workers-stopped-the-catalog.md), [zb2](zb2-an-upgrade-with-a-member-down.md), [zb3](zb3-an-empty-worker-agrees-with-a-resumed-member.md), [zb4](zb4-the-fence-shuts-out-the-same-format.md), [zc4](zc4-a-folders-rehearsal-exported.md), [zc5](zc5-a-verified-backup-is-refused.md), [zc6](zc6-a-throttled-note.md), [zc7](zc7-an-export-aborted-a-strangers-upload.md), [zc8](zc8-a-fence-that-named-itself.md), [ze1](ze1-an-open-order-made-the-archive-a-stopped-feed.md), [ze3](ze3-lost-days-passed-with-five-stores.md), [ze4](ze4-max-turnover-did-not-settle-a-states-move.md), [ze5](ze5-a-coarsened-day-is-taken-for-a-lost-one.md), [ze6](ze6-an-early-row-hides-an-heir.md), [ck1](ck1-a-day-lost-in-the-middle-passed.md), [ck2](ck2-a-repeat-as-a-backfill-cleared-every-concern.md), [f21](f21-a-socket-that-python-left-open.md), [k17](k17-a-table-missed-the-best.md), [k25](k25-a-split-catalog-waited-for-an-operator.md), [k3](k3-a-resumed-leader-overwrote-the-last-copy.md), [k48](k48-the-full-size-needs-more-memory.md), [ks17](ks17-one-list-can-miss-much.md), [le1](le1-one-path-on-two-disks.md), [le2](le2-a-repeated-removal-kept-the-record.md), [le3](le3-a-returning-type-had-an-old-stock.md), [le4](le4-a-failed-read-left-a-late-mark.md), [le5](le5-a-partial-export-freed-a-backfill.md), [le6](le6-adopt-read-what-retention-freed.md), [le7](le7-a-table-never-asked-for-its-turn.md), [me1](me1-a-trimmed-group-kept-its-score.md), [me2](me2-compare-assumed-a-type.md), [ni13](ni13-the-graph-hands-a-trace-back.md), [sw4](sw4-a-drain-as-the-leader-died.md), [uc8](uc8-older-releases-got-past-the-fence.md), [wb2](wb2-wb5-k39-ended-runs-keep-their-room.md), [wb6](wb6-a-copy-lacked-its-homes-restore.md), [we1](we1-a-write-off-trusted-a-restarted-store.md), [we2](we2-a-rehearsal-forgot-that-it-was-one.md), [we5](we5-two-machines-wait-for-an-empty-third.md), [x7](x7-kn16-only-stores-were-witnesses.md), [ya1](ya1-a-late-row-excused-a-missing-part.md), [ya2](ya2-the-dags-counted-a-rolled-back-night.md), [ya3](ya3-a-null-froze-the-stock.md), [ya4](ya4-a-failed-writers-table-was-served.md), [ya5](ya5-a-worker-that-died-at-the-start-froze-the-server.md), [ya6](ya6-groups-exited-0-after-a-rollback.md), [ya7](ya7-the-hourly-dag-lost-a-days-export.md), [yb1](yb1-a-snapshot-outlived-the-restored-order.md), [yb2](yb2-a-backup-lacked-the-current-runs-blob.md), [yb3](yb3-the-inputs-of-a-table-were-not-repaired.md), [yb4](yb4-older-edges-replaced-a-run-of-0.3.md), [yb5](yb5-a-revived-runs-vectors-were-not-repaired.md), [yb6](yb6-a-reader-exported-other-vectors.md), [yc1](yc1-a-reader-opened-without-a-hold.md), [yc2](yc2-a-refresh-depended-on-which-stores-answered.md), [yc3](yc3-a-slightly-distant-leader.md), [za2](za2-za6-more-half-written-lists.md), [za3](za3-a-hung-worker-kept-a-new-server-unready.md), [za4](za4-todays-write-refused-last-night.md), [za5](za5-a-harmless-restore-failed-a-retry.md), [zc1](zc1-one-rollback-locked-the-others-out.md), [zc2](zc2-no-export-behind-a-proxy.md), [zc3](zc3-a-late-table-of-biases.md), [zd1](zd1-a-revived-nights-shared-vectors.md), [zd2](zd2-a-flapping-link-left-no-hold.md), [zd3](zd3-a-resumed-refresh-lacked-a-shared-blob.md), [ze2](ze2-a-write-after-the-window-refuses-the-run.md) |
+| Found on the way to 0.5.1 | [pu2](pu2-a-note-a-second.md), [rd3](rd3-an-unreadable-note-stopped-every-commit.md), [rd4](rd4-a-copy-without-its-restore-is-backed-up.md), [rd1](rd1-verify-filled-the-gap-that-it-refused.md), [rd2](rd2-an-opened-copy-cannot-be-finished.md), [rb7](rb7-advice-that-had-been-followed.md), [rb8](rb8-a-retry-exports-what-0-3-rolled-back.md), [rc1](rc1-a-moments-room-costs-a-member-its-vote.md), [qa1](qa1-one-failure-of-rays-client-server.md), [rb3](rb3-verify-made-no-spares.md), [rb4](rb4-verify-missed-a-lost-note.md), [rb6](rb6-a-readers-verify-failed.md), [ra1](ra1-days-lost-after-few-stores-were-open.md), [ra2](ra2-a-long-loss-after-a-quiet-day.md), [ra3](ra3-a-live-table-is-heir-to-any-archive.md), [ra4](ra4-an-archived-successor-was-no-heir.md), [ra5](ra5-a-zstd-list-with-a-tail-of-zeros.md), [qb2](qb2-an-interrupted-restore-is-not-repeated.md), [qb3](qb3-a-restore-dropped-a-readers-hold.md), [qb4](qb4-a-full-disk-cost-a-member-its-vote.md), [cl1](cl1-a-write-off-left-out-a-tables-inputs.md), [cl2](cl2-status-advised-a-restart-for-an-older-member.md), [hm1](hm1-groups-passed-over-an-error.md), [hm2](hm2-a-refused-restore-had-switched.md), [hm3](hm3-a-reader-made-a-cut-copy-look-whole.md), [k28](k28-a-slow-store.md), [k38](k38-growth-was-taken-for-erasure.md), [k38](k38-missed-floors.md), [qb1](qb1-witnesses-in-two-zones.md), [qc1](qc1-another-users-blobs-were-never-deleted.md), [qc2](qc2-a-restore-let-a-rolled-back-run-be-marked.md), [qc3](qc3-a-reader-lost-its-run-in-a-folder-of-0-3.md), [qc4](qc4-reduced-vectors-turned-after-an-upgrade.md), [qc5](qc5-a-night-exported-what-0-3-had-rolled-back.md), [qc6](qc6-a-restored-run-refused-its-own-export.md), [qc7](qc7-adopt-deleted-a-cache-that-was-handed-on.md), [qc8](qc8-a-backup-did-without-what-retention-took.md), [qc9](qc9-a-table-without-workers-kept-the-turn.md), [qd1](qd1-a-sixth-store-let-lost-days-pass.md), [qd2](qd2-a-live-table-hid-another-feeds-stop.md), [qd3](qd3-a-longer-loss-passed.md), [qd4](qd4-one-erased-person-was-a-lost-day.md), [qd5](qd5-a-sound-gzip-was-half-written.md), [qd6](qd6-orders-in-delivery-hide-an-heir.md), [qd7](qd7-a-large-list-hid-a-failed-writer.md), [qe2](qe2-an-exported-refresh-was-taken-for-a-night.md), [qe3](qe3-a-table-wiped-a-killed-nights-scratch.md), [qe4](qe4-tls-cut-a-slow-answer-short.md), [qe5](qe5-a-night-is-backfilled-only-once.md), [rb1](rb1-a-late-writer-deleted-its-repeats-mark.md), [rb2](rb2-a-restore-hid-a-nights-delivery.md), [f22](f22-a-traceback-for-a-lost-scheduler.md), [zb1](zb1-replaced-workers-stopped-the-catalog.md), [zb2](zb2-an-upgrade-with-a-member-down.md), [zb3](zb3-an-empty-worker-agrees-with-a-resumed-member.md), [zb4](zb4-the-fence-shuts-out-the-same-format.md), [zc4](zc4-a-folders-rehearsal-exported.md), [zc5](zc5-a-verified-backup-is-refused.md), [zc6](zc6-a-throttled-note.md), [zc7](zc7-an-export-aborted-a-strangers-upload.md), [zc8](zc8-a-fence-that-named-itself.md), [ze1](ze1-an-open-order-made-the-archive-a-stopped-feed.md), [ze3](ze3-lost-days-passed-with-five-stores.md), [ze4](ze4-max-turnover-did-not-settle-a-states-move.md), [ze5](ze5-a-coarsened-day-is-taken-for-a-lost-one.md), [ze6](ze6-an-early-row-hides-an-heir.md), [ck1](ck1-a-day-lost-in-the-middle-passed.md), [ck2](ck2-a-repeat-as-a-backfill-cleared-every-concern.md), [f21](f21-a-socket-that-python-left-open.md), [k17](k17-a-table-missed-the-best.md), [k25](k25-a-split-catalog-waited-for-an-operator.md), [k3](k3-a-resumed-leader-overwrote-the-last-copy.md), [k48](k48-the-full-size-needs-more-memory.md), [ks17](ks17-one-list-can-miss-much.md), [le1](le1-one-path-on-two-disks.md), [le2](le2-a-repeated-removal-kept-the-record.md), [le3](le3-a-returning-type-had-an-old-stock.md), [le4](le4-a-failed-read-left-a-late-mark.md), [le5](le5-a-partial-export-freed-a-backfill.md), [le6](le6-adopt-read-what-retention-freed.md), [le7](le7-a-table-never-asked-for-its-turn.md), [me1](me1-a-trimmed-group-kept-its-score.md), [me2](me2-compare-assumed-a-type.md), [ni13](ni13-the-graph-hands-a-trace-back.md), [sw4](sw4-a-drain-as-the-leader-died.md), [uc8](uc8-older-releases-got-past-the-fence.md), [wb2](wb2-wb5-k39-ended-runs-keep-their-room.md), [wb6](wb6-a-copy-lacked-its-homes-restore.md), [we1](we1-a-write-off-trusted-a-restarted-store.md), [we2](we2-a-rehearsal-forgot-that-it-was-one.md), [we5](we5-two-machines-wait-for-an-empty-third.md), [x7](x7-kn16-only-stores-were-witnesses.md), [ya1](ya1-a-late-row-excused-a-missing-part.md), [ya2](ya2-the-dags-counted-a-rolled-back-night.md), [ya3](ya3-a-null-froze-the-stock.md), [ya4](ya4-a-failed-writers-table-was-served.md), [ya5](ya5-a-worker-that-died-at-the-start-froze-the-server.md), [ya6](ya6-groups-exited-0-after-a-rollback.md), [ya7](ya7-the-hourly-dag-lost-a-days-export.md), [yb1](yb1-a-snapshot-outlived-the-restored-order.md), [yb2](yb2-a-backup-lacked-the-current-runs-blob.md), [yb3](yb3-the-inputs-of-a-table-were-not-repaired.md), [yb4](yb4-older-edges-replaced-a-run-of-0.3.md), [yb5](yb5-a-revived-runs-vectors-were-not-repaired.md), [yb6](yb6-a-reader-exported-other-vectors.md), [yc1](yc1-a-reader-opened-without-a-hold.md), [yc2](yc2-a-refresh-depended-on-which-stores-answered.md), [yc3](yc3-a-slightly-distant-leader.md), [za2](za2-za6-more-half-written-lists.md), [za3](za3-a-hung-worker-kept-a-new-server-unready.md), [za4](za4-todays-write-refused-last-night.md), [za5](za5-a-harmless-restore-failed-a-retry.md), [zc1](zc1-one-rollback-locked-the-others-out.md), [zc2](zc2-no-export-behind-a-proxy.md), [zc3](zc3-a-late-table-of-biases.md), [zd1](zd1-a-revived-nights-shared-vectors.md), [zd2](zd2-a-flapping-link-left-no-hold.md), [zd3](zd3-a-resumed-refresh-lacked-a-shared-blob.md), [ze2](ze2-a-write-after-the-window-refuses-the-run.md) |
 
 ## Bugs of 3bd8dba
 

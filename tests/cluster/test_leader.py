@@ -13,7 +13,7 @@ import pytest
 
 from graphquilt.cluster import leader as leading
 from graphquilt.cluster import upkeep, worker
-from graphquilt.dataflow.tasks import Result
+from graphquilt.dataflow.tasks import Output, Result
 from graphquilt.driver import driver
 from graphquilt.driver.election import DeposedError, campaign
 from graphquilt.driver.fleet import Fleet
@@ -29,11 +29,13 @@ from graphquilt.runs import retention
 from graphquilt.runs.ledger import Ledger, queue_key, run_key
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.runs.records import Cost, HistoryEntry, Progress, Receipt, TaskId
+from graphquilt.settings import RunSettings
 from graphquilt.storage.blobs import BlobRef
 from graphquilt.storage.blobs.disk import Copies
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.catalog.folder_catalog import FolderCatalog
 from graphquilt.storage.transport.surplus import WARRANT_SECONDS
+from tests.driver.bench import step
 from tests.driver.fakes import MemoryBlobs, toy_run
 from tests.driver.simulation import Simulation
 from tests.driver.test_late_commits import unanswered
@@ -436,3 +438,37 @@ def test_a_driver_that_waits_for_room_frees_what_dead_writers_left(ledger, elect
     run = queue(ledger, 1)
     driver.Driver(run, Fleet(Mock(machines=dict), ledger, MemoryBlobs(), Mock(), elect(), Health())).drive()
     assert free.called
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_under_low_disk_the_machines_keep_checkpoints_while_they_have_ample_room(
+    ledger, elect, monkeypatch, has_room
+):
+    plan = [
+        step("x", 1, checkpointed={"out": "z"}),
+        step("y", 1, reads_all=(Output("x", "out"),)),
+        step("z", 1, reads_all=(Output("y", "out"),)),
+    ]
+    run, blobs, repeated = queue(ledger, 1), MemoryBlobs(), []
+    run = run.changed(spec=run.spec.model_copy(update={"settings": RunSettings(low_disk=True)}))
+    assert ledger.change(ledger.find(run.id), expect={}, spec=run.spec)
+    outputs = {name: blobs.put_sections(run.space_of(name), [name.encode()]) for name in "xy"}
+
+    def advance(schedule):
+        backlog = schedule.backlog
+        if backlog.steps["x"].due:
+            for name, ref in outputs.items():
+                backlog.finish(TaskId(name, 0), Result(blobs={"out": ref}))
+            blobs.free_bytes = Mock(return_value=driver.ROOM_IN_CACHES * outputs["x"].size - (not has_room))
+        elif blobs.free_bytes.call_count > 1 or not backlog.stored_with(outputs["x"].digest):
+            backlog.free(at_once=True)
+            backlog.lose([outputs["y"]])
+            repeated.append(bool(backlog.steps["x"].due))
+            raise GraphquiltError("that will do")
+
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    monkeypatch.setattr("tests.runs.toy.plan", lambda _: plan)
+    monkeypatch.setattr(driver, "ROOM_SECONDS", 0.01)
+    monkeypatch.setattr(Schedule, "advance", advance)
+    driver.Driver(run, Fleet(Mock(machines=dict), ledger, blobs, Mock(), elect(), Health())).drive()
+    assert repeated == [not has_room]

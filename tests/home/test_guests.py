@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from unittest.mock import Mock
@@ -304,6 +305,34 @@ def test_a_store_that_cannot_be_started_again_at_once_is_started_later(fleet, mo
     monkeypatch.setattr(store, "_start", start_unless_short)
     os.killpg(child.pid, signal.SIGKILL)
     eventually(lambda: store._child is not child and not fleet.driver.unreachable(5))
+
+
+def close_as_a_table(tmp_path, *, written_ago):
+    """Returns the scratch of a killed night, of a night that has ended, and of the table itself."""
+    invitation = invite(Home(tmp_path / "home"), spared=["run-1"])
+    store = WorkerStore(invitation, name="w", host="127.0.0.1", default_folder=tmp_path)
+    spaces = [store.folder / name for name in (SCRATCH, "run-0-step.scratch", "run-2-lists.scratch")]
+    for space in spaces:
+        space.mkdir()
+        (space / ("0" * 64)).touch()
+    os.utime(spaces[0], (time.time() - written_ago,) * 2)
+    store.close(remove=True)
+    return spaces
+
+
+def test_a_table_leaves_only_a_killed_nights_scratch_and_only_for_the_rest_of_its_hour(tmp_path, monkeypatch):
+    monkeypatch.setattr(guest.threading, "Timer", timer := Mock())
+    spaces = close_as_a_table(tmp_path, written_ago=guest.ABANDONED_SECONDS / 2)
+    assert [space.exists() for space in spaces] == [True, False, False]
+    [seconds, clear, arguments] = timer.call_args.args
+    assert timer().start.called and 0 < seconds <= guest.ABANDONED_SECONDS / 2
+    monkeypatch.setattr(guest, "ABANDONED_SECONDS", guest.ABANDONED_SECONDS / 2)
+    clear(*arguments)
+    assert not spaces[0].parent.exists()
+
+
+def test_a_table_removes_a_killed_nights_scratch_once_its_hour_is_over(tmp_path):
+    assert not close_as_a_table(tmp_path, written_ago=guest.ABANDONED_SECONDS + 1)[0].parent.exists()
 
 
 def test_a_store_that_closes_frees_its_port_though_its_forks_linger(tmp_path):

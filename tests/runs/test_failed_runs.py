@@ -99,15 +99,17 @@ def test_a_backup_in_which_a_run_has_failed_takes_no_shard_that_was_published_la
     assert all(nights.blobs.audit([shard], deep=True))
 
 
-def test_a_failed_run_keeps_what_it_would_have_published_until_it_is_cancelled(nights, failed):
-    """It may be resumed, and a late sweep would then take published vectors."""
+def test_what_a_failed_run_would_have_published_goes_and_never_has_that_name_again(nights, failed):
+    """It may be resumed, and a late sweep must then not take published vectors."""
     shard = nights.blobs.put_sections(failed.run.space_of("publish"), [b"shard"])
     cost = Cost(started=1, seconds=1, cpu_seconds=1)
     result = Result(blobs={"vectors": shard})
     receipt = Receipt(task=TaskId("publish", 0), result=result, worker="w", cost=cost, keeps=("vectors",))
     nights.writer(failed.run).write([receipt], [], None)
     nights.submit("next")
-    assert spaces_of(nights, failed.run) == {failed.run.space_of("train"), shard.space}
+    assert spaces_of(nights, failed.run) == {failed.run.space_of("train")}
+    assert nights.ledger.run("big").space_of("publish") != shard.space
+    assert not verify(nights.ledger, nights.blobs, nights.ledger.run("big")).problems
     assert nights.command("cancel", "big").exit_code == 0
     assert not spaces_of(nights, failed.run)
 

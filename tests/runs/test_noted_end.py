@@ -4,6 +4,7 @@
 
 import re
 import shutil
+import threading
 from contextlib import contextmanager
 from itertools import count
 
@@ -15,6 +16,7 @@ from graphquilt.home import Home
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import log_catalog, log_end
 from graphquilt.storage.catalog.folder_files import FolderFiles
+from tests.local_cluster import eventually
 from tests.runs.test_backups import (  # noqa: F401
     command,
     contents,
@@ -281,3 +283,26 @@ def test_a_reader_that_may_not_write_waits_for_the_writers_own_note(home, cut_co
         for files in Bucket, FolderFiles:
             patch.setattr(files, "replace", deny_and_be_overtaken)
         command(home, "verify")
+
+
+def test_commits_do_not_wait_for_a_store_that_takes_one_write_a_second_to_a_name(bucket_proxy, s3_url):
+    """The store refuses one note, and then holds the next until all the commits have returned."""
+    catalog = (bucket_home := Home(s3_url)).catalog()
+    catalog.commit(expect={}, put={"first": b""})
+    notes, have_returned = count(), threading.Event()
+
+    def is_too_often(method, path):
+        if method != "PUT" or not path.endswith(log_end.FILE):
+            return False
+        if (note := next(notes)) > 1:
+            have_returned.wait()
+        return note == 0
+
+    bucket_proxy.is_too_often = is_too_often
+    try:
+        *_, last = [catalog.commit(expect={}, put={f"key-{number}": b""}) for number in range(30)]
+    finally:
+        have_returned.set()
+    eventually(lambda: contents(s3_url)[log_end.FILE].startswith(b"%d " % last))
+    bucket_home.storage.mend_the_logs_end()
+    assert next(notes) < 15

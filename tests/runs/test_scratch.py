@@ -73,7 +73,7 @@ def test_a_night_is_published_though_the_cache_is_lost_after_its_last_task(tmp_p
     assert night(lake, home).manifest
 
 
-def is_repeated_under_low_disk(*, is_in_home):
+def test_low_disk_repeats_no_step_before_a_checkpoint_that_it_keeps():
     run = toy_run(MemoryBlobs(), 1)
     run = run.changed(spec=run.spec.model_copy(update={"settings": RunSettings(low_disk=True)}))
     plan = [
@@ -82,17 +82,13 @@ def is_repeated_under_low_disk(*, is_in_home):
         step("z", 1, reads_all=(Output("y", "out"),)),
     ]
     backlog = Backlog(run, plan)
-    backlog.always_keeps_checkpoints = is_in_home
+    backlog.always_keeps_checkpoints = True
     for name in "xy":
         backlog.finish(TaskId(name, 0), Result(blobs={"out": ref(name)}))
     backlog.free(at_once=True)
     backlog.lose([ref("y")])
     assert backlog.steps["y"].due
-    return bool(backlog.steps["x"].due)
-
-
-def test_low_disk_keeps_a_checkpoint_that_lies_in_the_home():
-    assert not is_repeated_under_low_disk(is_in_home=True)
+    assert not backlog.steps["x"].due
 
 
 def test_a_machine_sweeps_its_scratch_of_runs_that_have_ended_elsewhere(s3_url):

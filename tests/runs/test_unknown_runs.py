@@ -187,12 +187,17 @@ def test_a_revived_run_that_is_finished_again_goes_like_any_other(nights, revive
     assert all(map(nights.ledger.run("tuesday").owns, nights.blobs.spaces()))
 
 
-def test_a_failed_runs_work_stays_while_silent_stores_may_have_its_completion(nights, monkeypatch):
-    vectors = write(nights, nights.submit("monday"))
+@pytest.mark.parametrize("step", ["train", "publish"])
+def test_a_failed_runs_work_stays_while_silent_stores_may_have_its_completion(nights, monkeypatch, step):
+    """What it would have published goes as soon as a later run is submitted while the stores answer."""
+    vectors = write(nights, nights.submit("monday"), step)
     give_up_on(nights, "monday", "failed")
-    nights.publish("tuesday")
+    if step == "train":
+        nights.publish("tuesday")
     with monkeypatch.context() as patch:
         patch.setattr(nights.blobs, "disks", Mock(return_value={"up": "disk", "silent": ""}))
+        if step == "publish":
+            nights.publish("tuesday")
         for _ in range(2):
             assert nights.clean_up(keep=1) == ["tuesday"]
         assert is_there(nights, vectors)

@@ -227,7 +227,7 @@ def test_a_renewal_goes_before_the_requests_that_are_waiting(client, bucket_prox
 def test_the_first_timeout_follows_a_store_that_has_become_slow(s3_url, monkeypatch):
     clock, timeouts = [0.0], []
 
-    def locate(url, timeout):
+    def locate(url, timeout, repeats):
         timeouts.append(timeout)
         return None, ""
 

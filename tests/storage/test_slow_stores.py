@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from graphquilt.errors import BlobLostError
+from graphquilt.runs import copies
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef
 from graphquilt.storage.transport.connections import Timing
 from graphquilt.storage.transport.placement import Ring
@@ -17,6 +18,8 @@ from support.services import Authority, Stores
 from tests.storage.test_replicated_faults import FOREVER, put_some, read_back
 
 NAMES = [f"m{number:02}" for number in range(60)]
+PATIENT = Timing(late=FOREVER, patience=FOREVER, disk_patience=FOREVER)
+"""A put that is late makes a third copy, which may arrive at any time."""
 
 
 @pytest.fixture
@@ -71,12 +74,31 @@ def test_a_suspect_fails_a_probe_by_its_own_limit_however_slow_the_others_are(st
 
 def test_nobody_waits_for_a_silent_store_that_has_the_last_sound_copy_of_the_cache(stores: Stores) -> None:
     blobs = stores.client(timing=Timing(late=0.2, patience=FOREVER, disk_patience=FOREVER))
-    ref = blobs.put_sections("run" + FOR_NEXT_RUN, [b"arcs"], affinity=0)
+    ref = stores.client(timing=PATIENT).put_sections("run" + FOR_NEXT_RUN, [b"arcs"], affinity=0)
     rotten, silent = stores.holders(ref)
     rotten.file(ref).write_bytes(b"?" * ref.size)
     silent.pause()
     with pytest.raises(BlobLostError):
         blobs.read_sections([(ref, 0)])
+
+
+@pytest.mark.parametrize("stores", [5], indirect=True)
+def test_nobody_waits_for_scratch_whose_two_holders_are_silent_while_most_stores_answer(
+    stores: Stores,
+) -> None:
+    blobs = stores.client(timing=Timing(late=0.2, patience=FOREVER, disk_patience=FOREVER))
+    spaces = ["run" + SCRATCH, "run" + FOR_NEXT_RUN]
+    driver = stores.client(timing=PATIENT)
+    refs = [driver.put_sections(space, [b"arcs"], place) for space in spaces for place in range(20)]
+    holders = stores.holders(refs[0])
+    gone = {ref for ref in refs if stores.holders(ref) == holders}
+    for node in holders:
+        node.pause()
+    with pytest.raises(BlobLostError):
+        blobs.read_sections([(refs[0], 0)])
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(copies, "SHORT_PING_SECONDS", 10)
+        assert len(gone) > 1 and set(copies.find_lost(driver, refs[:1], lambda: refs)) == gone
 
 
 @pytest.mark.parametrize("tasks", [300, 512, 1024])

@@ -17,6 +17,7 @@ from graphquilt.home.setup import create_reader
 from graphquilt.runs import retention
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
+from graphquilt.tools.synth import Recipe, write_graph
 from tests.engines.stock_dask import StockDask
 from tests.engines.test_ray import StockRay
 from tests.export.looking import contents
@@ -179,6 +180,31 @@ def test_on_someone_elses_dask_workers_die_and_then_the_driver(gate, s3_url, cal
             _, errors = client.communicate()
     assert client.returncode == 0, errors
     assert contents(s3_url) == expected
+
+
+@pytest.mark.parametrize("gate", ["last_stitch"], indirect=True)
+def test_a_table_on_dask_leaves_a_killed_night_its_finished_tasks(gate, tmp_path):
+    commands, graph = Commands(tmp_path / "home"), tmp_path / "graph"
+    publish_market(commands.home)
+    write_graph(str(graph), Recipe(edges=20_000), 1)
+    with closing(StockDask(tmp_path / "dask", {})) as dask:
+        dask.start_scheduler()
+        for name in "ab":
+            dask.start_worker(name)
+        dask.wait_for_workers(2)
+        on_dask = ["--scheduler", dask.address]
+        night = ["run", graph, "--run-id=killed", "--fresh", "--no-promote", "--partitions=2", *on_dask]
+        with commands.start(*night) as client:
+            reach(gate, client)
+            client.kill()
+        with closing(Home(commands.home).catalog()) as catalog:
+            scratch = f"*/{Ledger(catalog).run('killed').space}-*.scratch/*"
+        assert (left := set(dask.folder.rglob(scratch)))
+        commands.do("recommend", "shopper", "--all", "--among=product", "--out", tmp_path / "out", *on_dask)
+        assert left <= set(dask.folder.rglob(scratch))
+        (gate / "go").touch()
+        commands.do(*night)
+        assert not list(dask.folder.rglob("graphquilt-*"))
 
 
 def test_on_one_machine_a_task_dies_and_then_the_command(calm, tmp_path):

@@ -138,7 +138,7 @@ class Backlog:
         self.steps = {step.name: StepState(step, run, position) for position, step in enumerate(plan)}
         self.is_low_on_disk = run.spec.settings.low_disk
         self.always_keeps_checkpoints = False
-        """Whether they lie in the home, so that freeing them early would spare the workers' disks little."""
+        """Even if it is low on disk, since they lie in the home or take little of the machines' room."""
         self._own_spaces = run.space_of("")
         self._claims: dict[str, list[BlobRef]] = {}
         """Every entry of the steps' `stored`, by digest. Several results may name the same blob."""
@@ -166,6 +166,11 @@ class Backlog:
     def unfreed(self) -> list[BlobRef]:
         """Those, and its stashes and spares."""
         return [ref for refs in list(self._claims.values()) for ref in refs]
+
+    def checkpointed_bytes(self) -> int:
+        """Of one copy. This too may be called from any thread."""
+        outputs = (s.stored.get(output, {}) for s in self.steps.values() for output in s.step.checkpointed)
+        return sum(ref.size for stored in outputs for ref in list(stored.values()))
 
     def stored_with(self, digest: str) -> Sequence[BlobRef]:
         return self._claims.get(digest, ())

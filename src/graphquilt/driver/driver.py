@@ -3,13 +3,14 @@
 import itertools
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from functools import partial
 from typing import Final, TypeVar
 
 from graphquilt import logs
-from graphquilt.dataflow.tasks import Replan, RunSpec, Stage
+from graphquilt.dataflow.tasks import Replan, RunSpec, Stage, Step
+from graphquilt.driver.backlog import Backlog
 from graphquilt.driver.bookkeeper import Bookkeeper
 from graphquilt.driver.election import DeposedError
 from graphquilt.driver.fleet import Fleet
@@ -22,7 +23,7 @@ from graphquilt.runs import caches, promotion, sharing
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import HistoryEntry, Progress, RunRecord, State, TaskId
+from graphquilt.runs.records import PUBLISHING_STEPS, HistoryEntry, Progress, RunRecord, State, TaskId
 from graphquilt.runs.retention import INTERRUPTED, free_abandoned, free_cache
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.split import SplitBlobs
@@ -37,7 +38,8 @@ LOOKS_FOR_ROOM: Final = 3
 LEAST_ROOM_IN_STASHES: Final = 1 / 8
 """With less room left than this share of their size, a run's spares and stashes go."""
 ROOM_IN_CACHES: Final = 12
-"""What follows the index writes up to this many times the size of a cache, with all the copies."""
+"""What follows the index writes up to this many times the size of a cache, with all the copies.
+Under `low_disk`, the machines keep checkpoints only while there is as much room for each byte of those."""
 WATCH_SECONDS: Final = 0.5
 TRIES: Final = 3
 """How often to try driving a run when an unexpected error stops the driver."""
@@ -51,6 +53,12 @@ def why_it_needs(needed: str, ours: str) -> str:
         f"Finish it with code version {needed}, if that can still use the home, "
         "or give it up with `graphquilt cancel`"
     )
+
+
+def _keep_only_what_is_needed(schedule: Schedule) -> None:
+    schedule.backlog.is_low_on_disk = True
+    schedule.backlog.always_keeps_checkpoints = False
+    schedule.unneeded += schedule.backlog.free(at_once=True)
 
 
 class Driver:
@@ -136,6 +144,7 @@ class Driver:
             self._run.continues and not self._patiently(partial(self._fleet.ledger.progress, self._run)).steps
         ):
             self._run = self._patiently(partial(self._recorder().revise, self._with_cache(self._run.spec)))
+        self._forget_old_drafts()
         speeds = self._patiently(self._fleet.ledger.speeds)
         self._fleet.begin_night(speeds, is_resumed=bool(before.steps))
         while not isinstance(ending := self._follow_plan(), End):
@@ -216,9 +225,21 @@ class Driver:
         steps = load_pipeline().plan(self._run.spec)
         if replan.spec.cache == self._run.spec.cache:
             steps = list(itertools.dropwhile(lambda step: not step.saved, steps))
+        self._retract(steps)
+        self._run = self._patiently(partial(self._recorder().revise, replan.spec))
+
+    def _retract(self, steps: Iterable[Step]) -> None:
         first, *others = (TaskId(s.name, number) for s in steps if not s.saved for number in range(s.tasks))
         self._patiently(partial(self._recorder().retract, first, others))
-        self._run = self._patiently(partial(self._recorder().revise, replan.spec))
+
+    def _forget_old_drafts(self) -> None:
+        """Their blobs have been given up, and the steps that wrote them now write to other spaces."""
+        if given_up := self._run.spaces_given_up():
+            first = PUBLISHING_STEPS[0]
+            receipts = self._patiently(partial(self._fleet.ledger.receipts, self._run, first))
+            if any(ref.space in given_up for receipt in receipts for ref in receipt.kept()):
+                steps = load_pipeline().plan(self._run.spec)
+                self._retract(itertools.dropwhile(lambda step: step.name != first, steps))
 
     def _follow_plan(self) -> End | Replan | Retraction:
         """Run one schedule, resuming from the receipts in the catalog."""
@@ -278,16 +299,20 @@ class Driver:
                 self._waits_for_room += 1
                 if self._waits_for_room >= LOOKS_FOR_ROOM:
                     self._give_up_caches(schedule, loop)
+            elif self._do_checkpoints_crowd(schedule.backlog):
+                log.warning("the disks have little room, so the checkpoints give way")
+                loop.post(partial(_keep_only_what_is_needed, schedule))
+
+    def _do_checkpoints_crowd(self, backlog: Backlog) -> bool:
+        blobs = self._fleet.blobs
+        if blobs.is_in_home(CHECKPOINT) or not (backlog.is_low_on_disk and backlog.always_keeps_checkpoints):
+            return False
+        return blobs.free_bytes() < ROOM_IN_CACHES * backlog.checkpointed_bytes()
 
     def _give_up_caches(self, schedule: Schedule, loop: Loop) -> None:
-        def free_our_own() -> None:
-            schedule.backlog.is_low_on_disk = True
-            schedule.backlog.always_keeps_checkpoints = False
-            schedule.unneeded += schedule.backlog.free(at_once=True)
-
         if schedule.backlog.always_keeps_checkpoints or not schedule.backlog.is_low_on_disk:
             log.warning("the disks are full, so the caches are given up")
-            loop.post(free_our_own)
+            loop.post(partial(_keep_only_what_is_needed, schedule))
         if self._run.continues:
             free_cache(self._fleet.ledger, self._fleet.blobs, self._run.continues, self._fleet.term.fence)
 
@@ -317,8 +342,9 @@ class Driver:
         latest = max(self._fleet.ledger.latest_in_history(run), run.snapshot_cost.ended, *ends)
         schedule = Schedule(run, load_pipeline().plan(run.spec), self._fleet, loop)
         blobs = self._fleet.blobs
-        is_in_home = isinstance(blobs, SplitBlobs) and blobs.is_in_home(CHECKPOINT)
-        schedule.backlog.always_keeps_checkpoints = is_in_home
+        schedule.backlog.always_keeps_checkpoints = (
+            blobs.is_in_home(CHECKPOINT) if isinstance(blobs, SplitBlobs) else bool(blobs.nodes)
+        )
         schedule.timeline_offset = latest - loop.now()
         progress = self._fleet.ledger.progress(run)
         schedule.resume(receipts, progress.disputed, progress.steps)

@@ -115,13 +115,14 @@ def join(
     Dask's scheduler is waited for as workers are. Ray's head must answer, unless it has done so before.
     """
     patiently(partial(retention.free_old_directions, ledger, own_blobs, term.fence))
-    invitation = patiently(partial(invite, home))
+    spared = [run.space for run in patiently(ledger.queue)] if home.storage.is_reader else []
+    invitation = patiently(partial(invite, home, spared))
     fence = {LEADER: term.fence}
     blobs = guest_blobs(invitation, here=None, catalog_identity=home.catalog_identity, fence=fence)
     turn.callback(blobs.close)
     engine = WithoutDeadLink(_connect(scheduler, invitation, term, is_rejoining=is_rejoining))
     fleet = Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=Parking(blobs))
-    turn.callback(_leave, fleet)
+    turn.callback(_leave, fleet, spared)
     return fleet
 
 
@@ -130,8 +131,8 @@ def serving(fleet: Fleet) -> set[str]:
     return {name for name, machine in fleet.engine.machines().items() if machine.store_url}
 
 
-def _leave(fleet: Fleet) -> None:
-    """While our term lasts, closing the engine removes all scratch from the workers that hear of it."""
+def _leave(fleet: Fleet, spared: Collection[str]) -> None:
+    """While our term lasts, closing the engine removes all other scratch from the workers that hear of it."""
     runs, hearing = [], set()
     try:
         with suppress(GraphquiltError):
@@ -145,7 +146,8 @@ def _leave(fleet: Fleet) -> None:
             # A store ends as its worker is cleared.
             cleared = hearing.intersection(fleet.blobs.unreachable(PING_SECONDS))
             for run in runs:
-                keepers.strike_off(fleet.ledger, run, cleared)
+                if run.space not in spared:
+                    keepers.strike_off(fleet.ledger, run, cleared)
 
 
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:

@@ -173,7 +173,7 @@ class Recorder:
         """
         while True:
             try:
-                stored = self.running()
+                stored = self.running_on_our_snapshot() if end.manifest else self.running()
             except EndedError as ended:
                 return ended.state
             state = (

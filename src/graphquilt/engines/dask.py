@@ -25,6 +25,7 @@ from graphquilt.engines import STARTING, UNREACHED, Call, Machine, Report, Term,
 from graphquilt.engines.dask_plugins import DEMAND, Order, Plugin
 from graphquilt.engines.task_processes import Setup
 from graphquilt.errors import UnavailableError, describe
+from graphquilt.home.guest import ABANDONED_SECONDS
 from graphquilt.storage.grouping import grouped
 
 log = logging.getLogger(__name__)
@@ -47,8 +48,6 @@ SHARES_PER_GRAPH: Final = 100
 REPORTS_PER_SECOND: Final = 1000
 """Each worker gathers its reports for so long that the whole fleet sends no more batches than this."""
 MOST_DEMANDS_PER_LOOK: Final = 500
-ABANDONED_SECONDS: Final = 3600.0
-"""How long the scratch of a driver that was killed waits on the workers for the command to be repeated."""
 
 
 @dataclass(eq=False)

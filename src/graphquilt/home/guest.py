@@ -15,8 +15,9 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import zlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Final, NoReturn
@@ -43,6 +44,8 @@ from graphquilt.storage.transport.replicated import ReplicatedBlobs
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0
 _CLEARING_SECONDS: Final = 20
+ABANDONED_SECONDS: Final = 3600.0
+"""How long the scratch of a driver that was killed waits on the workers for the command to be repeated."""
 STOPPED_LOOKS: Final = 10
 """A store that is paused for so many looks, while its worker is not, is replaced."""
 
@@ -60,6 +63,8 @@ class Invitation(Frozen):
     key: str = Field(repr=False)
     is_reader: bool = False
     """As for a table, which shuts no older release out."""
+    spared: tuple[str, ...] = ()
+    """The spaces of the unfinished runs that this driver is not going to drive. Their scratch outlasts it."""
 
     @property
     def name(self) -> str:
@@ -85,7 +90,7 @@ class Invitation(Frozen):
         return context
 
 
-def invite(home: Home) -> Invitation:
+def invite(home: Home, spared: Sequence[str] = ()) -> Invitation:
     certificate, key = self_signed()
     return Invitation(
         home=home.location,
@@ -95,6 +100,7 @@ def invite(home: Home) -> Invitation:
         certificate=certificate,
         key=key,
         is_reader=home.storage.is_reader,
+        spared=tuple(spared),
     )
 
 
@@ -139,13 +145,10 @@ class WorkerStore:
             self._listener.shutdown(socket.SHUT_RDWR)
         self._opened.close()
         if remove:
-            shutil.rmtree(self.folder, ignore_errors=True)
-            self._remove_forsaken_folders()
-
-    def _remove_forsaken_folders(self) -> None:
-        """A worker that was killed, or has another name now, left scratch that nobody else would remove."""
-        for folder in self.folder.parent.glob(f"{self._invitation.name}-*"):
-            _remove_if_unused(folder)
+            _clear(self.folder, self._invitation.spared)
+            # A worker that was killed, or has another name now, left scratch that nobody else would remove.
+            for folder in set(self.folder.parent.glob(f"{self._invitation.name}-*")) - {self.folder}:
+                _clear_if_unused(folder, self._invitation.spared)
 
     def _start(self) -> tuple["subprocess.Popen[bytes]", socket.socket]:
         listener = self._listener.fileno()
@@ -197,11 +200,26 @@ def guest_blobs(
     )
 
 
-def _remove_if_unused(folder: Path) -> None:
+def _clear(folder: Path, spared: tuple[str, ...]) -> None:
+    """What is `spared` waits from when it was last written, so that no later command prolongs its stay."""
+    with suppress(OSError):
+        waiting = [space for space in folder.iterdir() if space.name.startswith(spared)]
+        ages = (abs(time.time() - space.stat().st_mtime) for space in waiting)
+        if (seconds := ABANDONED_SECONDS - min(ages, default=ABANDONED_SECONDS)) > 0:
+            timer = threading.Timer(seconds, _clear_if_unused, [folder, spared])
+            timer.daemon = True
+            timer.start()
+            for space in set(folder.iterdir()).difference(waiting):
+                shutil.rmtree(space, ignore_errors=True)
+            return
+    shutil.rmtree(folder, ignore_errors=True)
+
+
+def _clear_if_unused(folder: Path, spared: tuple[str, ...]) -> None:
     with suppress(OSError):
         if folder.lstat().st_uid == os.geteuid():
             with _locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                shutil.rmtree(folder)
+                _clear(folder, spared)
 
 
 @contextmanager
@@ -242,7 +260,7 @@ def _clear_up_after_worker(invitation: Invitation, folder: Path) -> NoReturn:
         _await_end_of_worker()
         signal.alarm(_CLEARING_SECONDS)
         if not any(space.startswith(DIRECTIONS) for space in invitation.open_home().storage.blobs().spaces()):
-            _remove_if_unused(folder)
+            _clear_if_unused(folder, invitation.spared)
     finally:
         os._exit(0)
 

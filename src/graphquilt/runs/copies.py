@@ -22,9 +22,9 @@ from graphquilt.runs import sharing, steps, unknown
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
-from graphquilt.storage.blobs import BlobRef, Blobs, is_scratch
+from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog, given_up
-from graphquilt.storage.formats import FOR_NEXT_RUN, SPARE, copies_wanted, fewest_copies
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, copies_wanted, fewest_copies
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -250,10 +250,9 @@ def in_need_of_repair(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
     ]
 
 
-def out_of_reach(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
+def out_of_reach(blobs: Blobs, refs: list[BlobRef], silent: Collection[str] = ()) -> list[BlobRef]:
     """Those of which no store that answers promptly has a sound copy. This is for what can be made again."""
-    silent = blobs.unreachable(SHORT_PING_SECONDS) if refs else []
-    if len(silent) == len(blobs.nodes) > 0:
+    if refs and not silent and len(silent := blobs.unreachable(SHORT_PING_SECONDS)) == len(blobs.nodes) > 0:
         return []  # It is we who are cut off.
     return [
         ref for ref, found in zip(refs, blobs.examine(refs, without=silent), strict=True) if not found.sound
@@ -265,16 +264,23 @@ def find_lost(blobs: Blobs, suspects: list[BlobRef], stored: Callable[[], list[B
 
     Whatever destroyed one blob of scratch has probably destroyed others, so all that the run has `stored` is
     then looked for. Otherwise each loss would be found only after the one before it had been made good.
-    If it is there but corrupt, as after a power cut, the others are read too.
+    If it is there but corrupt, as after a power cut, the others are read too. Scratch waits for no machine
+    that is silent while most answer. Should that come back, what is being made again is called off.
     """
-    lost = out_of_reach(blobs, [ref for ref in suspects if ref.space.endswith(FOR_NEXT_RUN)])
-    lost += blobs.repair([ref for ref in suspects if ref not in lost], deep=True)
-    if scratch := [ref for ref in lost if is_scratch(ref.space)]:
-        deep = any(copies.corrupt for copies in blobs.examine(scratch, quick=True))
-        others = [ref for ref in set(stored()).difference(suspects) if is_scratch(ref.space)]
+    silent = blobs.few_silent(SHORT_PING_SECONDS)
+    kinds = (FOR_NEXT_RUN, SCRATCH) if silent else FOR_NEXT_RUN
+    passing = [ref for ref in suspects if ref.space.endswith(kinds)]
+    lost = out_of_reach(blobs, passing, silent)
+    if within_reach := [ref for ref in passing if ref not in lost]:
+        lost += blobs.repair(within_reach, deep=True, without=silent)
+    lost += blobs.repair([ref for ref in suspects if ref not in passing], deep=True)
+    sought = kinds if silent else SCRATCH
+    if gone := [ref for ref in lost if ref.space.endswith(sought)]:
+        deep = any(copies.corrupt for copies in blobs.examine(gone, quick=True, without=silent))
+        others = [ref for ref in set(stored()).difference(suspects) if ref.space.endswith(sought)]
         for quick in (True, False):  # Every store is asked only about those that seem to have no copy at all.
-            counts = blobs.audit(others, deep=deep, quick=quick)
-            others = [ref for ref, found in zip(others, counts, strict=True) if not found]
+            found = blobs.examine(others, deep=deep, quick=quick, without=silent)
+            others = [ref for ref, copies in zip(others, found, strict=True) if not copies.sound]
         lost += others
     return lost
 

@@ -473,7 +473,8 @@ class Ledger:
                 refs += receipt.kept()
             elif saved_partitions:
                 refs += receipt.result.blobs.values() if run.is_resumable else receipt.kept()
-        return list(dict.fromkeys(refs))
+        given_up = run.spaces_given_up()
+        return [ref for ref in dict.fromkeys(refs) if ref.space not in given_up]
 
     def history(self, run: RunRecord) -> list[HistoryEntry]:
         """Every start of a task, failure, dead worker and change of driver, in order of time."""

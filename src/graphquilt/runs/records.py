@@ -25,6 +25,8 @@ State: TypeAlias = Literal["running", "published", "held", "refused", "failed", 
 
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
+PUBLISHING_STEPS: Final = ("publish", "write_directory")
+"""They write nearly all the bytes that a run publishes, in this order."""
 SPACE_PREFIX: Final = "run-"
 _CHECKSUM_DIGITS: Final = 16
 
@@ -312,6 +314,9 @@ class RunRecord(Frozen):
     """The index of what it has left for the next run, until retention gives that up."""
     made_room: bool = False
     """It has failed, and has given up its scratch and its snapshot for another run."""
+    drafts_given_up: int = Field(default=0, exclude_if=lambda count: not count)
+    """How often it then gave up the blobs of its `PUBLISHING_STEPS` too. Each time they get new spaces, so a
+    late sweep cannot take what it publishes after all."""
     rolled_back: bool = False
     """It was published, and a rollback has left it behind."""
     retired: bool = False
@@ -496,7 +501,13 @@ class RunRecord(Frozen):
 
     def space_of(self, step: str) -> str:
         """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""
-        return f"{self.work_space}-{step}"
+        draft = self.drafts_given_up if step in PUBLISHING_STEPS else 0
+        return f"{self.work_space}-{step}" + (f"-{draft}" if draft else "")
+
+    def spaces_given_up(self) -> set[str]:
+        """Those of the drafts. Its receipts may name them until it is driven again."""
+        drafts = range(self.drafts_given_up * self.is_resumable)
+        return {self.changed(drafts_given_up=n).space_of(step) for n in drafts for step in PUBLISHING_STEPS}
 
     @property
     def snapshot_space(self) -> str:
@@ -554,6 +565,7 @@ class RecordChanges(TypedDict, total=False):
     cache: BlobRef | None
     borrows_from: None
     made_room: bool
+    drafts_given_up: int
     rolled_back: bool
     retired: bool
 

@@ -24,7 +24,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import CURRENT, LEADER, Ledger, Stored, run_key
 from graphquilt.runs.receipt_batches import scratch_prefix
 from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
-from graphquilt.runs.unknown import completion_of, held_work, preserve, stray_completions
+from graphquilt.runs.unknown import completion_of, has_only_a_draft, held_work, preserve, stray_completions
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog.holds import BEGUN, FREED, HOLD_HOURS, space_key
@@ -237,7 +237,7 @@ def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
 
 
 def make_room(ledger: Ledger, blobs: Blobs) -> None:
-    """Delete the scratch and the snapshots of failed runs, which may have failed by filling the disks.
+    """Delete the scratch, snapshots and drafts of failed runs, which may have failed by filling the disks.
 
     This is done whenever another run is submitted or queued, without looking at the disks. The failed runs
     keep their saved partitions, and can still be resumed.
@@ -253,6 +253,9 @@ def make_room(ledger: Ledger, blobs: Blobs) -> None:
             if record.space in ledger.holds.spaces() or record.next_snapshot_space not in blobs.spaces():
                 continue
             changes["spec"] = _with_snapshot_in(record.next_snapshot_space, record.spec)
+        elif has_only_a_draft(blobs, record):
+            changes["drafts_given_up"] = record.drafts_given_up + 1
+            sweep = _sweeper_of_work(ledger, blobs)
         if ledger.change(stored, expect={}, **changes):
             _give_up_room(ledger, sweep, record.changed(**changes), blobs.spaces())
 
@@ -263,10 +266,11 @@ def _with_snapshot_in(space: str, spec: RunSpec) -> RunSpec:
 
 
 def _give_up_room(ledger: Ledger, sweep: Sweep, record: RunRecord, spaces: set[str]) -> None:
-    """The run may be resumed at any moment. Its snapshot then has a new space, which this cannot name.
+    """The run may be resumed at any moment. Its snapshot and draft then have spaces that this cannot name.
 
     Its scratch has the same spaces as before, so we stop. A sweep that is already on its way costs only time.
     """
+    _empty(sweep, spaces & record.spaces_given_up())
     for space in _remakeable(record, spaces):
         if space in record.snapshot_spaces() or ((now := ledger.stored(record.id)) and now.record.made_room):
             sweep(space, ())

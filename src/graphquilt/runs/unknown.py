@@ -24,7 +24,7 @@ from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
-from graphquilt.runs.records import SPACE_PREFIX, RunRecord
+from graphquilt.runs.records import PUBLISHING_STEPS, SPACE_PREFIX, RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, value_of
@@ -130,6 +130,15 @@ def _revived(
 
 def _may_hide_a_blob(blobs: Blobs) -> bool:
     return sum(not disk for disk in blobs.disks().values()) >= fewest_copies(blobs.copies)
+
+
+def has_only_a_draft(blobs: Blobs, run: RunRecord) -> bool:
+    """Whether it has begun to write what it would publish, and surely never had a manifest."""
+    spaces, unheard = blobs.all_spaces()
+    ends = (_OF_THE_LAST_STEP, _COMPLETION_STEP)
+    if len(unheard) >= fewest_copies(blobs.copies) or any(run.owns(s) and s.endswith(ends) for s in spaces):
+        return False
+    return not spaces.isdisjoint(map(run.space_of, PUBLISHING_STEPS))
 
 
 def stray_completions(spaces: Collection[str], runs: Sequence[RunRecord]) -> dict[str, RunRecord]:

@@ -33,6 +33,10 @@ _SLOW_BYTES_PER_SECOND: Final = 4 << 20
 _LARGEST_SINGLE_PUT: Final = 1 << 30
 
 
+class TooOftenError(UnavailableError):
+    """The store takes only about one write a second to a name, as GCS and R2 do."""
+
+
 class Listed(NamedTuple):
     size: int
     etag: str | None
@@ -87,10 +91,12 @@ class Bucket:
             except exceptions.BaseError as error:
                 if "501 Not Impl" in str(error):
                     return None
+                if "429 Too Many Requests" in str(error):
+                    raise TooOftenError(str(self._translate(error))) from None
                 raise
             return _version(written["e_tag"], written["version"])
 
-        return self._upload(send, len(data))
+        return self._request(send, len(data), is_upload=True, repeats=False)
 
     def list(self, folder: str, *, after: str = "") -> dict[str, Listed]:
         """The objects directly in a folder whose names sort after the given one."""
@@ -134,15 +140,23 @@ class Bucket:
     def _upload(self, send: Callable[["ObjectStore"], T], size: int) -> T:
         return self._request(send, size, is_upload=True)
 
-    def _request(self, send: Callable[["ObjectStore"], T], size: int = 0, *, is_upload: bool = False) -> T:
+    def _request(
+        self,
+        send: Callable[["ObjectStore"], T],
+        size: int = 0,
+        *,
+        is_upload: bool = False,
+        repeats: bool = True,
+    ) -> T:
+        """Unless the library `repeats` the first try, `send` sees its answer."""
         # Each timeout needs a client of its own, so timeouts are few: powers of two.
         seconds = FIRST_TIMEOUT_SECONDS * 2 ** (size // _SLOW_BYTES_PER_SECOND).bit_length()
         # If even the quickest of the last answers was slow, the shortest timeouts would only waste time.
         too_short = min(int(2 * min(self._answer_seconds.copy()) / seconds).bit_length(), _TRIES - 2)
         timeout: int | None = seconds * 2**too_short
         while timeout:
-            store, _ = locate(self.url, timeout=timeout)
-            began = time.monotonic()
+            store, _ = locate(self.url, timeout=timeout, repeats=repeats)
+            began, repeats = time.monotonic(), True
             try:
                 answer = send(store)
                 self._answer_seconds.append(time.monotonic() - began)

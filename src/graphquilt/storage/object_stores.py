@@ -57,10 +57,10 @@ def tidy_url(url: str) -> str:
     return "/".join([f"{scheme}://{bucket}", *filter(None, parts)])
 
 
-def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
+def locate(url: str, *, timeout: int = 30, repeats: bool = True) -> tuple["ObjectStore", str]:
     """Split a URL into a client for its whole bucket, and a key or prefix with no slash at either end.
 
-    The client repeats a request that fails or is throttled, but gives it up once nothing has arrived for
+    A client that `repeats` does so if a request fails or is throttled. Any gives up once nothing has come for
     `timeout` seconds. That is all the time that an upload has: see `longer_timeout`.
     An absolute path counts as a bucket too.
     """
@@ -77,7 +77,7 @@ def locate(url: str, *, timeout: int = 30) -> tuple["ObjectStore", str]:
         from obstore.store import LocalStore
 
         return LocalStore(url, mkdir=True), key
-    return _connect(root, timeout, frozenset(environment().items())), key
+    return _connect(root, timeout, 5 * repeats, frozenset(environment().items())), key
 
 
 def create_object(
@@ -174,7 +174,9 @@ def is_relayed() -> bool:
 
 
 @functools.cache
-def _connect(bucket_url: str, timeout: int, environment: frozenset[tuple[str, str]]) -> "ObjectStore":
+def _connect(
+    bucket_url: str, timeout: int, retries: int, environment: frozenset[tuple[str, str]]
+) -> "ObjectStore":
     # Most processes never open an object store, and need not load the library.
     from obstore.exceptions import BaseError
     from obstore.store import from_url
@@ -188,7 +190,7 @@ def _connect(bucket_url: str, timeout: int, environment: frozenset[tuple[str, st
                 "timeout": _NEVER,
                 "read_timeout": timedelta(seconds=timeout),
             },
-            retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=timeout)},
+            retry_config={"max_retries": retries, "retry_timeout": timedelta(seconds=timeout)},
         )
     except (BaseError, ValueError) as error:
         raise UsageError(f"{bucket_url}: {str(error).splitlines()[0]}") from error

@@ -119,6 +119,10 @@ class Blobs(Protocol):
         """The nodes that do not answer within this time."""
         return []
 
+    def few_silent(self, seconds: float) -> list[str]:
+        """The stores and workers that do not answer within this time, if most do. Else it may be our link."""
+        return []
+
     def quiet(self, nodes: Collection[str]) -> Collection[str]:
         """Those of the nodes that are far slower than others to answer a ping. It may be a false alarm."""
         return ()

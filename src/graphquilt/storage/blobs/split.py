@@ -115,6 +115,9 @@ class SplitBlobs(Blobs):
     def unreachable(self, seconds: float) -> list[str]:
         return self._scratch.unreachable(seconds)
 
+    def few_silent(self, seconds: float) -> list[str]:
+        return self._scratch.few_silent(seconds)
+
     def quiet(self, nodes: Collection[str]) -> Collection[str]:
         return self._scratch.quiet(nodes)
 

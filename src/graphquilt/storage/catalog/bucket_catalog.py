@@ -70,7 +70,7 @@ class BucketCatalog(LogCatalog):
             return commit
 
         if revision := self._transact(decide_and_say_so, compacts=False):
-            end.note(End(revision, self._state.log, is_lasting=self._state.last_to_note >= revision))
+            end.follow(End(revision, self._state.log, is_lasting=self._state.last_to_note >= revision))
             with self._lock.held():
                 self._compact_if_due()
         return revision

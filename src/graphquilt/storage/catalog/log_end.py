@@ -17,12 +17,13 @@ import re
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING, Final, NamedTuple, Self
 
 from graphquilt.errors import UnavailableError, UsageError
-from graphquilt.storage.bucket import LATE_SECONDS, Bucket
+from graphquilt.storage.bucket import LATE_SECONDS, Bucket, TooOftenError
 from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Files, Listing, State, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
@@ -34,6 +35,8 @@ if TYPE_CHECKING:
 FILE: Final = f"{FOLDER}/last-commit"
 _NOTE: Final = re.compile(rb"([0-9]+) (\w*)( lasting)?\n")
 _TRIES: Final = 8
+PAUSE_SECONDS: Final = 1.1
+"""Between two notes, once the store has said that they come too often."""
 _TIMES: Final = f"{FILE}-time"
 
 
@@ -63,6 +66,26 @@ class LogEnd:
         self._seen: tuple[End | None, UpdateVersion | None] | None = None
         """The bucket's object, as we last knew it."""
         self._noted: End | None = None
+        self._next_turn = 0.0
+        """When the next note may be written, if the store has ever asked us to slow down."""
+        self._trailing: list[End] = []
+        self._trailer = ThreadPoolExecutor(1, "log-end")
+
+    def follow(self, end: End) -> None:
+        """Note a commit. If that means a wait, the commit returns, and one note names all that have come."""
+        if self._next_turn:
+            self._trailing.append(end)
+            self._trailer.submit(self._note_trailing)
+        else:
+            self.note(end)
+
+    def _note_trailing(self) -> None:
+        if self._trailing:
+            self._await_turn()
+            self.note(max(self._trailing.pop() for _ in range(len(self._trailing))))
+
+    def _await_turn(self) -> None:
+        time.sleep(max(self._next_turn - time.monotonic(), 0))
 
     def note(self, end: End) -> bool:
         """Returns whether it could. No commit fails for it, so a command must `mend` before it confirms."""
@@ -81,7 +104,7 @@ class LogEnd:
     def write(self, end: End) -> None:
         with self._lock:
             if isinstance(self._files, Bucket):
-                self._note_in_bucket(self._files, end)
+                self._note_in_turn(self._files, end)
             else:
                 self._note_in_folder(self._files, end)
             self._noted = end
@@ -97,6 +120,19 @@ class LogEnd:
             folder.replace(FILE, End(last, end.log).encode())
         if end != RESTORED and folder.get(path_of(RESTORED.revision)) is not None:
             folder.replace(FILE, RESTORED.encode())
+
+    def _note_in_turn(self, bucket: Bucket, end: End) -> None:
+        for tries_left in reversed(range(_TRIES)):
+            self._await_turn()
+            try:
+                self._note_in_bucket(bucket, end)
+            except TooOftenError:
+                self._next_turn = time.monotonic() + PAUSE_SECONDS
+                if not tries_left:
+                    raise
+            else:
+                self._next_turn = self._next_turn and time.monotonic() + PAUSE_SECONDS
+                return
 
     def _note_in_bucket(self, bucket: Bucket, end: End) -> None:
         """Each write is conditional, so one that arrives late takes nothing back."""

@@ -10,7 +10,7 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, SPARE, STASHED, BlobRef, copies_wanted
+from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, SCRATCH, SPARE, STASHED, BlobRef, copies_wanted
 from graphquilt.storage.shares import SLOW
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
@@ -117,10 +117,11 @@ def fetch(
             spaces = {reading.refs[item].space for item in reading.missing}
             if all(space.endswith((CACHED, STASHED, SPARE)) for space in spaces):
                 break
-            # The cache can be made again too, but that costs so much that its holder gets one more chance.
+            # The cache and scratch can be made again too, but at such cost that they get one more chance.
             awaited = [node for node in running if running[node]]
-            is_cache = all(space.endswith(FOR_NEXT_RUN) for space in spaces)
-            if is_cache and awaited and len(stores.ping(awaited, stores.timing.late)) == len(awaited):
+            kinds = (FOR_NEXT_RUN, SCRATCH) if ring.are_few(awaited) else FOR_NEXT_RUN
+            can_be_made = all(space.endswith(kinds) for space in spaces)
+            if can_be_made and awaited and len(stores.ping(awaited, stores.timing.late)) == len(awaited):
                 failures |= {node: f"{node}: it is silent" for node in awaited}
                 break
     for node in stores.laggards.judge(seconds, sizes):

@@ -64,6 +64,9 @@ class Ring:
         self.likely_holders = functools.lru_cache(_REMEMBERED)(self._likely_holders)
         self._shares: tuple[Mapping[str, float], dict[int, Shares]] = ({}, {})
 
+    def are_few(self, nodes: Collection[str]) -> bool:
+        return 2 * len(nodes) < len(self.everyone)
+
     def roster_of(self, space: str) -> Sequence[str]:
         return self.workers
 

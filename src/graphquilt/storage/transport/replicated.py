@@ -352,6 +352,10 @@ class ReplicatedBlobs(Blobs):
     def unreachable(self, seconds: float) -> list[str]:
         return self._stores.ping(self.nodes, seconds)
 
+    def few_silent(self, seconds: float) -> list[str]:
+        silent = self._stores.ping(self._ring.everyone, seconds)
+        return silent if self._ring.are_few(silent) else []
+
     def quiet(self, nodes: Collection[str]) -> Collection[str]:
         return self._stores.quiet(nodes)
 
