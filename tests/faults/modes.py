@@ -30,6 +30,7 @@ from graphquilt.driver import election
 from graphquilt.home import DATA_DIR_VARIABLE, Home
 from tests.bucket_proxy import BAD_WEATHER, BucketProxy, Trouble
 from tests.conftest import S3_BUCKET, S3_READER_KEY, s3_environment, serving_s3
+from tests.engines.offline_ray import offline_ray
 from tests.faults import signals
 from tests.faults.commands import HANG_SECONDS, Commands
 from tests.faults.history import Json
@@ -246,7 +247,7 @@ def installed(
         environment |= keys
         if mode == "ray":
             sockets = stack.enter_context(tempfile.TemporaryDirectory())  # They need a short path.
-            environment |= {"RAY_TMPDIR": sockets, "RAY_USAGE_STATS_ENABLED": "0"}
+            environment |= {"RAY_TMPDIR": sockets} | offline_ray(Path(sockets))
             environment |= {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN": secrets.token_hex()}
         machines = None if mode == "bucket" else Machines(mode, home, environment)
         yield JobSystem(home, environment, url, machines, proxy)

@@ -11,6 +11,8 @@ import pytest
 import graphquilt
 from graphquilt.errors import UsageError
 from graphquilt.following import follower
+from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.formats import FOR_NEXT_RUN
 from tests.earlier_homes import command
 from tests.following.shop import MARKETS, PRODUCTS, QUIETLY, SHOPPERS, Shop, hour, nodes_of, purchases, trade
 
@@ -35,6 +37,36 @@ def test_a_step_counts_each_new_row_once_and_leaves_every_other_vector_to_the_la
         assert shop.degrees() == shop.expected()
         touched = {("shopper", id) for id in rows.src} | {("product", id) for id in rows.dst}
         assert {node for node in after if after[node] != before.get(node)} == touched
+
+
+@pytest.mark.parametrize("slides", [False, True])
+def test_a_small_step_reads_none_of_the_nights_edges(tmp_path, s3_url, bucket_proxy, slides):
+    shop, bucket = Shop(tmp_path, f"{s3_url}/home"), Bucket(f"{s3_url}/lake")
+    shop.lake = f"{s3_url}/lake"
+
+    def upload(name: str, rows) -> None:
+        shop.files[name] = rows
+        bucket.put(f"edges/{name}.parquet", rows.to_parquet(index=False))
+
+    def reads() -> list[str]:
+        return [path for method, path in bucket_proxy.requests if method == "GET"]
+
+    for name, rows in shop.files.items():
+        upload(name, rows)
+    shop.night()
+    assert all(any(name in path for path in reads()) for name in shop.files)
+    assert any(FOR_NEXT_RUN in path for _, path in bucket_proxy.requests)
+    if slides:
+        bucket.delete(["edges/date=2027-01-07/a.parquet"])
+    for number in range(3):
+        upload(f"{TODAY}/{number}", hour(number, 20))
+        bucket_proxy.requests.clear()
+        with shop.step() as run:
+            assert run.night == "night" != run.id
+        files = [path for path in reads() if "/lake/" in path]
+        assert files and all(TODAY in path for path in files)
+        assert not [path for path in reads() if FOR_NEXT_RUN in path]
+        assert shop.degrees() == shop.expected()
 
 
 def test_a_step_with_no_new_row_changes_nothing_and_its_id_is_spent(shop):

@@ -257,6 +257,19 @@ def test_a_precious_blob_that_the_home_lacks_is_lost(patient, fleet):
     assert caught.value.digests == (refs[0].digest,)
 
 
+def test_a_workers_copy_does_not_count_for_a_precious_blob_that_the_home_lacks(fleet):
+    """It is what a deletion leaves on a store that was late. This scene needs no patience."""
+    fleet.join("a", "b")
+    refs = put_some(fleet.task_on("a"), STEP)
+    (fleet.home.path / "blobs" / STEP / refs[0].digest).unlink()
+    assert fleet.driver.audit(refs[:2], deep=False) == [0, fleet.driver.copies]
+    for path in fleet.files(refs[0]):
+        path.unlink()
+    with pytest.raises(BlobLostError) as caught:
+        reads_back(fleet.task_on("b"), refs)
+    assert caught.value.digests == (refs[0].digest,)
+
+
 def test_sweeping_and_closing_leave_only_what_is_kept(fleet):
     fleet.join("a", "b")
     fleet.driver.roster_of(STEP)
