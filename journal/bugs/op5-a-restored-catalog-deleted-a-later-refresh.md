@@ -11,3 +11,7 @@
 **Cost.** Those runs keep their room until `adopt --delete-unknown`.
 
 **Test.** `tests/runs/test_unknown_runs.py`.
+
+**It came back with steps.** A step has no space of its own, so a restore that dropped one saw nothing unknown. Retention then deleted the night, and the undo gave a current run that could not be read.
+After a `cluster restore`, a blob in a night's overlay that none of its steps names now counts as an unknown run. So does one of a step that was never committed, which costs only room.
+The test is `test_a_restore_that_dropped_a_step_can_be_undone_and_one_that_dropped_none_keeps_nothing`.

@@ -17,7 +17,11 @@ from graphquilt.runs.copies import Inventory
 from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.catalog.holds import Holds
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch, catalog_identity
+from graphquilt.storage.formats import OVERLAY
 from tests import earlier_homes
+from tests.earlier_homes import command
+from tests.export.test_every_night import Team
+from tests.following.shop import eventually
 from tests.runs.commands import Commands
 
 
@@ -88,6 +92,34 @@ def test_what_an_unknown_refresh_may_share_stays_until_it_is_given_up(nights, sh
     assert nights.command("adopt", "--delete-unknown").exit_code == 0
     nights.clean_up(keep=1)
     assert all(map(nights.ledger.run("wednesday").owns, nights.blobs.spaces()))
+
+
+@pytest.mark.parametrize("is_later", [True, False])
+def test_a_restore_that_dropped_a_step_can_be_undone_and_one_that_dropped_none_keeps_nothing(
+    tmp_path, idle_cluster, is_later
+):
+    team = Team(tmp_path, idle_cluster.home.path)
+    team.ask("keep_runs = 1\nkeep_hours = 0\n")
+    idle_cluster.up()
+    team.nights("monday")
+    team.nights("morning", incremental=True)
+    command(team.home, "cluster", "backup", tmp_path / "early")
+    team.nights("noon", incremental=True)
+    command(team.home, "cluster", "backup", tmp_path / "late")
+    at_noon = team.expected()
+
+    def is_kept() -> bool:
+        return any(team.home.glob(f"nodes/*/store/*{OVERLAY}/*"))
+
+    assert is_kept()
+    command(team.home, "cluster", "restore", tmp_path / ("early" if is_later else "late"), "--accept-loss")
+    team.nights("tuesday", "wednesday")
+    eventually(lambda: "monday" not in command(team.home, "runs"))
+    if is_later:
+        command(team.home, "cluster", "restore", tmp_path / "late", "--accept-loss")
+        assert team.degrees() == at_noon
+    else:
+        eventually(lambda: not is_kept())
 
 
 def test_verify_reads_what_stays_for_an_unknown_run(nights, shared):

@@ -4,7 +4,8 @@ Such a run may share the blobs of any run that was there before it, and nothing 
 is first seen, the work of all the runs so far is *preserved*. Retention drops their records as usual, but
 their blobs stay, and are repaired and verified, until `adopt --delete-unknown`. Later runs are not affected.
 
-A run that the catalog takes for unfinished is preserved likewise, if the stores have its completion.
+A run that the catalog takes for unfinished is preserved likewise, if the stores have its completion. A step
+lies in its night's spaces, so after a `cluster restore` one is looked for there.
 
 A run's *completion* is a blob which shows, with no catalog, that one of its starts may be published.
 
@@ -25,6 +26,7 @@ from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import PUBLISHING_STEPS, SPACE_PREFIX, RunRecord
+from graphquilt.runs.steps import blobs_up_to
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, value_of
@@ -97,6 +99,8 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
     # The backup may have been made in the middle of a run that an earlier release went on to publish.
     unfinished = [run.space for run in runs if run.space in in_doubt and not run.manifest]
     unknown |= {space for space in work if space.endswith(_OF_THE_LAST_STEP) and _is_under(space, unfinished)}
+    stepped = (run for run in runs if run.space in in_doubt - was.prefixes and run.overlay_space in work)
+    unknown |= {run.overlay_space for run in stepped if _has_unknown_steps(ledger, blobs, run)}
     now = Preserved(
         runs=tuple(sorted({*was.runs, *unknown, *(in_doubt or known)})) if unknown else was.runs,
         in_doubt=tuple(sorted(in_doubt)) if len(unheard) >= fewest_copies(blobs.copies) else (),
@@ -106,6 +110,14 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
     if now != was and not _record(ledger, now, revision):
         return preserve(ledger, blobs)
     return now
+
+
+def _has_unknown_steps(ledger: Ledger, blobs: Blobs, night: RunRecord) -> bool:
+    """A step that was never committed looks the same, which costs only room."""
+    stored = {ref.digest for ref in blobs.contents({night.overlay_space})}
+    return bool(
+        stored - {ref.digest for end in ledger.line(night)[0].ends for ref in blobs_up_to(blobs, end)}
+    )
 
 
 def _revived(
