@@ -74,6 +74,13 @@ The recorder blamed `verify` for passing a run that had no copy on the corrupted
 - It skips the check if that store has stored nothing since the run was submitted. That stays. It also skips a refresh whose only copies there are shared ones, which the old check might have covered.
 - It no longer corrupted a resting machine. That is undone, since it changed which faults a seed gives.
 
+## Two easings that this list had missed
+
+| The easing | What it hid | Now |
+|---|---|---|
+| 2053df3b removed the bound that a small refresh collects under 40% of the arcs | **The system failed it:** after [kn18](bugs/kn18-a-wrecked-refresh-passed.md), a refresh collected every arc | The scene is gone, since a step replaced the refresh (066a7379), and collects no arcs. Nothing tested that. `test_a_small_step_reads_none_of_the_nights_edges` counts the requests to a bucket, and allows none for the night's files or its cache, whether or not a day has expired. That is for rows with times: without them, a step [reads the night's files](../docs/following.md#which-rows-a-step-takes) |
+| ab09a507 had `test_a_precious_blob_that_the_home_lacks_is_lost` repeat its deletion until it worked | A deletion does not wait for a store that is late, whose cached copy then stays until the next sweep | Since b85d1a8a it deletes once, and asserts that no copy is left. But it gives a late store 60 s, which is another easing. So `test_a_workers_copy_does_not_count_for_a_precious_blob_that_the_home_lacks` has the same assertions with the product's own timing. It removes the files itself, and first shows that a copy which a deletion missed is not counted |
+
 ## A test that could miss its scene
 
 `test_an_empty_machine_does_not_vouch_for_a_snapshot[pause]` failed once on overloaded cores, and its message was lost. An outside tester then forced a failure in two ways: A or B hears C last, names it as its only listener, and rightly confirms nothing without it.

@@ -114,10 +114,9 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
 
 def _has_unknown_steps(ledger: Ledger, blobs: Blobs, night: RunRecord) -> bool:
     """A step that was never committed looks the same, which costs only room."""
-    stored = {ref.digest for ref in blobs.contents({night.overlay_space})}
-    return bool(
-        stored - {ref.digest for end in ledger.line(night)[0].ends for ref in blobs_up_to(blobs, end)}
-    )
+    stored = blobs.contents({night.overlay_space})
+    named = {ref.digest for end in ledger.line(night)[0].ends for ref in blobs_up_to(blobs, end)}
+    return any(ref.digest not in named for ref in stored)
 
 
 def _revived(
