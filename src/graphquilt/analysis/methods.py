@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Self, Unpack
 
 import xxhash
 
-from graphquilt.analysis.edges import Reader
+from graphquilt.analysis.edges import Edges, Reader
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.inputs.tables import Graph, Source
 from graphquilt.pin import Pin
@@ -126,7 +126,6 @@ class Analyses(Reader):
 
         >>> run.explain("shopper", 17, 42, "graph").shared
         """
-        from graphquilt.analysis.edges import Edges
         from graphquilt.analysis.explain import Node, explain
 
         self.degrees(type, [a, b])  # This refuses an unknown id.
@@ -166,7 +165,6 @@ class Analyses(Reader):
             progress: Whether to say how it is going.
         """
         from graphquilt.analysis.compare import compare
-        from graphquilt.analysis.edges import Edges
 
         home = self._open_pin().home
         if isinstance(other, str):

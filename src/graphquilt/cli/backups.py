@@ -11,6 +11,8 @@ from graphquilt.cli.cluster import warn_of_a_weak_layout
 from graphquilt.cli.options import HomeOption, RunOption, open_ledger
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
+from graphquilt.runs.noted_end import require_noted_end
+from graphquilt.storage.catalog.commit_log import NotWrittenError
 
 if TYPE_CHECKING:
     from graphquilt.runs.backups import Copied
@@ -86,7 +88,6 @@ def upgrade(home: HomeOption) -> None:
     """Bring a home of 0.4 or earlier up to date, and shut earlier releases out. Stop all of theirs first."""
     from graphquilt.cluster import upgrades
     from graphquilt.embedding import once_reached
-    from graphquilt.runs.noted_end import require_noted_end
 
     if not home.exists():
         raise UsageError(f"there is no home at {home.location}")
@@ -100,9 +101,7 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
     from graphquilt.inputs.stored import StoredGraphs
     from graphquilt.progress import say
     from graphquilt.runs import copies
-    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.status import chosen_run
-    from graphquilt.storage.catalog.commit_log import NotWrittenError
 
     home = Home(home.location, is_reader=True)
     warn_of_a_weak_layout(home)

@@ -19,7 +19,7 @@ from graphquilt.cli.options import (
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export.options import ExportOptions, Precision, place_named
-from graphquilt.settings import DIMENSION
+from graphquilt.settings import DIMENSION, validated
 
 if TYPE_CHECKING:
     from graphquilt.runs.exporting.records import ExportStatus
@@ -132,7 +132,6 @@ def follow(
     from graphquilt.following import jobs
     from graphquilt.progress import say
     from graphquilt.runs.windows import Input
-    from graphquilt.settings import validated
 
     reading = options.input_settings(settings_of(home, None).input, **flags)
     jobs.follow(Input(graph, reading), home, validated(jobs.Pace, {"every": every}).every, state, stop, say)

@@ -11,6 +11,8 @@ import graphquilt
 from graphquilt.cli.options import HomeOption, JsonOption, input_flags, input_settings, open_ledger
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
+from graphquilt.runs.noted_end import require_noted_end
+from graphquilt.runs.patience import patiently
 from graphquilt.settings import InputSettings
 
 
@@ -42,8 +44,6 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings) -> None:
     from graphquilt.progress import say
     from graphquilt.published.filter_rule import are_known
     from graphquilt.published.filters import given_ids, read_ids
-    from graphquilt.runs.noted_end import require_noted_end
-    from graphquilt.runs.patience import patiently
 
     with graphquilt.open(home.location) as run:
         kind = run.kind(type)

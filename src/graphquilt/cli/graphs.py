@@ -13,6 +13,7 @@ from graphquilt.home import Home
 from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import until_answered
 from graphquilt.settings import validated
+from graphquilt.storage.catalog.holds import HOLD_SECONDS
 
 if TYPE_CHECKING:
     from graphquilt.inputs.stored import StoredGraphs
@@ -151,7 +152,6 @@ def _parse_part(part: str) -> tuple[int, int]:
 def _stored_graphs(home: Home, *, to_write: bool = False) -> Iterator["StoredGraphs"]:
     """A writer may have copied for hours, so it waits for a busy catalog for as long as its hold lasts."""
     from graphquilt.inputs.stored import LAST_USE, StoredGraphs
-    from graphquilt.storage.catalog.holds import HOLD_SECONDS
 
     catalog = home.catalog() if to_write else home.existing_catalog()
     if to_write and home.cluster:

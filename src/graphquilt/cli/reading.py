@@ -19,6 +19,7 @@ from graphquilt.cli.options import (
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export.options import Format, place_named
+from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.settings import DIMENSION
 
 
@@ -121,7 +122,6 @@ def outputs(
 
 def _abandon(home: Home, place: str) -> None:
     from graphquilt.runs.exporting.outputs import Outputs
-    from graphquilt.runs.noted_end import require_noted_end
 
     with open_ledger(home) as ledger:
         if not (count := Outputs(ledger).abandon(place)):

@@ -12,6 +12,8 @@ from graphquilt.cli import options
 from graphquilt.cli.embedding import announce_export
 from graphquilt.cli.options import HomeOption, JsonOption, RunOption, open_ledger
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.runs.noted_end import require_noted_end
+from graphquilt.runs.patience import patiently, until_answered
 
 RunArgument = Annotated[str, Argument(metavar="RUN", help="The run's ID.")]
 
@@ -114,8 +116,6 @@ def cancel(
     from graphquilt.driver.election import leader
     from graphquilt.progress import say
     from graphquilt.runs import cancelling, keepers
-    from graphquilt.runs.noted_end import require_noted_end
-    from graphquilt.runs.patience import until_answered
 
     def has_driver() -> bool:
         return bool((driver := leader(ledger.catalog)) and not has_ended(driver.name))
@@ -143,8 +143,6 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
     from graphquilt.delivering import deliver
     from graphquilt.progress import say
     from graphquilt.runs.exporting.client import ExportClient
-    from graphquilt.runs.noted_end import require_noted_end
-    from graphquilt.runs.patience import patiently
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
@@ -179,7 +177,6 @@ def rollback(
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
     from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
-    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger:
@@ -215,7 +212,6 @@ def pin(
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
     from graphquilt.runs.exporting.rollbacks import stop_rolled_back
-    from graphquilt.runs.noted_end import require_noted_end
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
@@ -231,8 +227,6 @@ def pin(
 
 def unpin(home: HomeOption) -> None:
     """Let nights and steps become current again. Those that were held meanwhile stay so."""
-    from graphquilt.runs.noted_end import require_noted_end
-
     with open_ledger(home) as ledger:
         echo(f"run {pinned} is no longer pinned" if (pinned := ledger.unpin()) else "no run is pinned")
     require_noted_end(home)

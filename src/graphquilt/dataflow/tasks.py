@@ -11,7 +11,6 @@ from typing import Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 from pydantic import BeforeValidator, Field
 
-from graphquilt.dataflow.debt import Debt
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.settings import Frozen, RunSettings
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -41,6 +40,31 @@ class CacheUse(Frozen):
     """Whether those were a run's partitions, and not its shards."""
     on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
     """Whether each part has a worker of its own from night to night, as on a cluster of ours."""
+
+
+class Debt(Frozen):
+    """When a night must *forget*, as far as is known before its rows are counted. Days count from 1970."""
+
+    is_owed: bool = False
+    """Whether the vectors that it continues may have a trace of rows that are gone, and did not expire."""
+    since: int | None = None
+    """The first night that lacked them. If nothing is owed, the first that was tried after those vectors."""
+    noticed: int = 0
+    """The same night, by the clock of whoever submitted it."""
+    today: int | None = None
+    """The run's own night. It is None if the newest edge is to say."""
+    forgotten: str = ""
+    """The digest of the erased nodes of which the vectors that it continues have no trace."""
+
+    def began(self, today: int) -> int:
+        return today if self.since is None else min(self.since, today)
+
+    def due(self, today: int, settings: RunSettings) -> int | None:
+        """The first night that must forget, if anything is owed."""
+        return None if settings.forget_days == "never" else self.began(today) + settings.forget_days
+
+    def is_due(self, today: int, settings: RunSettings) -> bool:
+        return (due := self.due(today, settings)) is not None and due <= today
 
 
 class RunSpec(Frozen):

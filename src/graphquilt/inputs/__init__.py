@@ -31,8 +31,7 @@ Then each task reads its split:
 
 parquet, text  decode the two formats
 pages          starts in the middle of a large row group
-values         turns a column into ids, labels, weights or times
-attributes     turns a column that describes nodes into edges
+values         turns a column into ids, labels, weights, times or the values of an attribute
 conditions     finds the rows that meet a table's `where`
 erased         finds those of nodes that were erased
 rows           keeps the good rows, and counts the bad ones

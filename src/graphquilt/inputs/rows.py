@@ -13,7 +13,7 @@ import pydantic
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import attributes, conditions, parquet, text, values
+from graphquilt.inputs import conditions, parquet, text, values
 from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import ReadRange
 from graphquilt.inputs.schema import ENDS, Field, as_bad_input, how_to_name
@@ -118,7 +118,7 @@ def checked_rows(
     kept, tally = _choose_rows(excerpt, wanted, written, usable, malformed)
     if excerpt.declared.is_attribute:
         with as_bad_input(name, excerpt.binding["dst"].name):
-            rows, texts = attributes.values_of(given["dst"], excerpt.settings)
+            rows, texts = values.of_attribute(given["dst"], excerpt.settings)
         usable = {column: each.take(rows) for column, each in usable.items()} | {"dst": texts}
         kept = kept[rows.to_numpy()]
         tally = tally.model_copy(update={"edges": int(kept.sum()), "had_edges": False})

@@ -157,7 +157,7 @@ class Table:
 
 
 class AttributeTable(Table):
-    """The edges from a table's nodes to the values of one of its attributes: see `inputs.attributes`."""
+    """The edges from a table's nodes to the values of one of its attributes: see `values.of_attribute`."""
 
 
 class FlaggedTable(Table):

@@ -307,3 +307,33 @@ def _in_regions(text: pa.ChunkedArray) -> list[pa.ChunkedArray]:
             continue
         columns.append(times.cast(_TIMESTAMP))
     return columns
+
+
+def of_attribute(given: pa.ChunkedArray, settings: InputSettings) -> tuple[pa.Array, pa.ChunkedArray]:
+    """The row of each value of an attribute, such as a brand, and the values, which become nodes.
+
+    A list gives several, and a null or a blank none. All are text, so 7, 7.0, "7" and "7.0" are one node.
+    """
+    column = single_chunk(given)
+    rows = pa.arange(0, len(column))
+    if pa.types.is_nested(column.type):
+        if pa.types.is_struct(column.type) or pa.types.is_map(column.type):
+            raise ValueError(f"it holds {column.type}; expected a value, or a list of them, in each row")
+        rows, column = pc.list_parent_indices(column), pc.list_flatten(column)
+    if pa.types.is_dictionary(column.type):
+        column = column.dictionary_decode()
+    if pa.types.is_floating(column.type):
+        is_whole = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**63))
+        integers = pc.if_else(is_whole, column, None).cast(pa.int64())  # As floats they might get exponents.
+        others = pc.if_else(column.is_nan(), None, column)
+        column = pc.coalesce(integers.cast(pa.string()), others.cast(pa.string()))
+    if pa.types.is_decimal(column.type):  # With many places, Arrow writes a zero as 0E-9.
+        column = pc.replace_substring_regex(column.cast(pa.string()), r"^0E.*", "0")
+    if column.type != pa.uuid():
+        column = column.cast(pa.large_string())
+    texts = pc.utf8_trim_whitespace(
+        usable("dst", pa.chunked_array([column]), integer_ids=False, settings=settings)
+    )
+    texts = pc.replace_substring_regex(texts, r"^(-?\d+)\.0+$", r"\1")
+    is_given = single_chunk(pc.not_equal(texts, "").fill_null(False))
+    return rows.filter(is_given), texts.filter(is_given)

@@ -1,11 +1,11 @@
-"""Hands the debt of erased rows on from run to run, until a night forgets. See `dataflow.debt`.
+"""Hands the debt of erased rows on from run to run, until a night forgets. See `Debt`.
 
 It follows the vectors, so a run that is held, fails or is rolled back pays nothing off for any other.
 """
 
 from collections.abc import Iterable, Iterator
 
-from graphquilt.dataflow.debt import Debt
+from graphquilt.dataflow.tasks import Debt
 from graphquilt.runs.dates import DAY, Date
 from graphquilt.runs.records import RunRecord
 
