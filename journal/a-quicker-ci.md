@@ -23,6 +23,22 @@ The clusters' tests took 6,300 of its 22,000 test seconds, and came last, when s
 - **Beside other heavy work the long fault tests reach their limit of 600 s.** At a load of 130 to 190 on 32 cores, four did, with their runs still advancing. The limit stays. Run the checks on a quiet machine.
 - **No further cluster is shared.** Of the tests that start one, nearly all kill, pause, wipe or reconfigure something. The security tests already share theirs. About five others could, and would then see each other's runs.
 
+## Before the tests
+
+At a831d925 the checks took 27 minutes, and about 430 CPU minutes. Two parts of their start now use several cores. These are single timings on a busy machine, and the whole was not timed again.
+
+| Change | Gains about |
+|---|---|
+| pip compiles nothing, and `compileall` then does so on every core | 40 s: the work is 46 CPU seconds |
+| mypy (39 s), the import contract and the docs (7 s) run while the kernels compile | 40 s |
+| The kernels of steps, comparisons and checksums are compiled then too, and not by each test process | Not measured |
+
+So the aim is still missed, by about five minutes. The 16 test processes are the limit: on average they use half of the cores. These were not built:
+
+- **More processes for all tests.** About 22 would meet the aim, by arithmetic. They would also raise the load beside the long fault tests, which have failed under load.
+- **Two phases,** with 28 processes for the tests that start no service. A second collection and a second tail would leave a gain of one or two minutes, by estimate.
+- **Extra processes that take a test only while cores are idle and no long fault test runs.** That could meet the aim, and is the next thing to try. It needs a scheduler of our own, and several whole runs to be trusted.
+
 ## Tests that named steps
 
 The scenes of several nights, the cut and the meaning of weights now go through `embed`, `open` and `status`, by `tests/pipeline/from_outside.py`, with the same limits.

@@ -2,7 +2,7 @@
 
 The source had 78,236 lines at 2f57ed43, and was to end under 68,817. This pass left the behaviour alone, and
 looked for what could simply go. It aimed at 4,000 lines and **took out 493.** The rest takes decisions
-about features, which are listed at the end.
+about features, which are listed below. [A second pass](#a-second-pass) found no more.
 
 | Kind of line, at 2f57ed43 | Lines |
 |---|---|
@@ -25,8 +25,7 @@ A fold gains under eight lines, and not the twenty that its header takes: the do
 imports. Folds that would have made a circle, or brought NumPy or Arrow into a light process, were undone.
 
 The word *mark* no longer means a reader's lock on a folder (`Holds.lock`), a hash of a run's input
-(`input_hashes`) or a disk's identity (`disk_id`). It still means a catalog member's mark, an export's `_SUCCESS`,
-and the sampled times of `pipeline.index.stray_times`.
+(`input_hashes`) or a disk's identity (`disk_id`).
 
 ## What gained nothing
 
@@ -70,6 +69,36 @@ the manual offers,** or is a redesign that needs the fault tests.
 
 Without a choice among the first six, the source cannot return to 68,817 lines.
 
-The checks still have two places. `runs.checks` and `runs.recall` read `pipeline.facts`, which lies above
-`checks/`, so those facts must move down first. The commit log still knows the key `leader` and the barrier.
-Neither move would save a line.
+## A second pass
+
+At a831d925 the source had 80,955 lines. This pass read the largest modules of `cli/`, `home/`, `inputs/`, `published/`,
+`serving/` and `runs/`, about a fifth of the source, and searched all of it by program. It hoped for leftovers of the
+removed designs, and found none. So it made the source easier to follow, and **78 lines longer.**
+
+| Change | Lines |
+|---|---|
+| The commit log, `log_catalog`, knows no leader, release, restore or copy. `bucket_catalog` adds those, in 112 lines | +44 |
+| `cli.runs`, `runs.submission` and `inputs.text` each lost a second job, and the maps of three packages name more of their modules | +54 |
+| One class is called `Mark`: a catalog member's. The others are `Flag`, `Milestones` and `Finish`. The gate's witnesses are *sentinels* | +2 |
+| Two small modules folded, and imports that a command repeated for no gain at its start | -22 |
+
+| Search | Found |
+|---|---|
+| vulture | One field of a record in `pipeline/`. The rest are names that libraries call, annotations, tuples that are compared whole, and public methods |
+| Optional parameters that no call in the source passes | Two with no use. The others are public, clocks that tests replace, or passed by `partial` and `super` |
+| Functions with equal bodies, once their variables are renamed alike | Eleven groups, nearly all of a few lines, and alike by chance |
+| Places that share six lines | 183 pairs. Of the 60 longest, nearly all are lists of constants or arguments, and the signatures of protocols |
+| The words refresh, twin, listener, heir and steady | Each now means something else, or reads what 0.5 stored |
+| Mentions of earlier versions | Over a hundred, nearly all for reading stored data or shutting an old release out |
+
+What was read is nearly all features and guards: `inputs.text` is mostly refusals of files that have two readings.
+Of the remaining small modules, most are one concept or have several users, and a fold gains under ten lines.
+
+Two stored names still say *mark*: the output `Numbered.marked`, and the field `marks` of a split's labels. Rename them
+when `CODE_VERSION` is next raised.
+
+The checks still have two places, and the outputs several, since each spans layers. `runs.checks` and `runs.recall` need
+a run's record, which lies above the pipeline, and the pipeline calls `checks/`. Likewise tasks write an output's bytes
+(`published.export`), the catalog records it (`runs.exporting`), and a driver deals it out (`driver.exports`). One package
+for either would break the rule that imports point downward, and would save no line. `runs.ledger`, at over 800 lines, is the
+longest module. Its rollback would make a module, but needs the ledger's keys moved out first, or the two form a circle.
