@@ -72,7 +72,7 @@ Without a choice among the first six, the source cannot return to 68,817 lines.
 ## A second pass
 
 At a831d925 the source had 80,955 lines. This pass read the largest modules of `cli/`, `home/`, `inputs/`, `published/`,
-`serving/` and `runs/`, about a fifth of the source, and searched all of it by program. It hoped for leftovers of the
+`serving/` and `runs/`, about a sixth of the source, and searched all of it by program. It hoped for leftovers of the
 removed designs, and found none. So it made the source easier to follow, and **78 lines longer.**
 
 | Change | Lines |
@@ -84,7 +84,7 @@ removed designs, and found none. So it made the source easier to follow, and **7
 
 | Search | Found |
 |---|---|
-| vulture | One field of a record in `pipeline/`. The rest are names that libraries call, annotations, tuples that are compared whole, and public methods |
+| vulture | Only names that libraries call, annotations, fields of tuples that are unpacked or compared whole, and public methods |
 | Optional parameters that no call in the source passes | Two with no use. The others are public, clocks that tests replace, or passed by `partial` and `super` |
 | Functions with equal bodies, once their variables are renamed alike | Eleven groups, nearly all of a few lines, and alike by chance |
 | Places that share six lines | 183 pairs. Of the 60 longest, nearly all are lists of constants or arguments, and the signatures of protocols |
