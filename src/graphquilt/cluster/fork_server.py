@@ -152,6 +152,9 @@ def load() -> Pipeline:
     """Load all that tasks need, so that no child has to, and nothing else."""
     sys.meta_path.insert(0, _UnwantedImports())
     gc.disable()  # Nearly all that is made here lasts, and would be visited again and again.
+    import numpy.ma  # noqa: F401  Numba would, at each child's first call of a kernel.
+
+    from graphquilt.home import own_storage  # noqa: F401
     from graphquilt.kernels.compiling import load_kernels
     from graphquilt.storage import row_checksums  # noqa: F401  Storage itself loads it as late as it can.
 

@@ -12,13 +12,14 @@ from graphquilt.dataflow.tasks import Task
 from graphquilt.kernels import bitpack
 from graphquilt.kernels.columns import F32, I32, I64, U8, Column, Columns, Deferrable, Mask, schema
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, scatter, spread
+from graphquilt.kernels.grouping import bounds_of, plain, scatter, spread
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.blobs.readings import Sections
 from graphquilt.storage.formats import SPARE, STASHED, seal_sections, step_space
 
 T = TypeVar("T", bound=Columns)
 
+_BANDS = 32
 _DROPPED_BITS = 18
 """How many of the 23 bits of a weight's mantissa are rounded away."""
 _HALF_A_STEP = 1 << (_DROPPED_BITS - 1)
@@ -81,8 +82,11 @@ class Lookup(Generic[T]):
 
     def gather(self, parts: I32, rows: I32) -> T:
         """Row rows[i] of part parts[i], for each i."""
-        places, bounds = spread(parts, len(self.parts))
-        return self._columns(self._fetch(bounds, scatter(rows, places)).take(places, axis=0))
+        # A part's rows are read in blocks. In no order, each block would read or map the whole part again.
+        bands = min(len(rows) // len(self.parts) + 1, _BANDS)
+        width = np.int32(rows.max(initial=0) // bands + 1)
+        places, bounds = spread(parts * np.int32(bands) + rows.clip(0) // width, len(self.parts) * bands)
+        return self._columns(self._fetch(bounds[::bands], scatter(rows, places)).take(places, axis=0))
 
     def gather_grouped(self, bounds: I64, rows: I32) -> T:
         """The same, for rows that are in order of part: rows[bounds[p]:bounds[p + 1]] are of part p."""
@@ -237,7 +241,7 @@ def _integer_type(column: Column) -> Any:
 
 
 def _as_integers(column: Column, array: NDArray[Any]) -> NDArray[Any]:
-    values = np.require(array.reshape(-1), requirements=["C", "W"])
+    values = plain(array.reshape(-1))
     return _round(values) if column.rounded else values.view(_integer_type(column))
 
 

@@ -3,8 +3,10 @@
 import heapq
 import json
 import logging
+import os
 import resource
 import time
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
@@ -75,14 +77,15 @@ class AttemptLog:
         line = {"time": started, "run": request.run_id, **request.task._asdict()}
         self._append("task-starts.jsonl", line)
         self._timed.reading[:] = self._timed.putting[:] = 0
-        clocks, before = _clocks(), resource.getrusage(resource.RUSAGE_SELF)
+        self._timed.clocks = _Clocks()
+        clocks, before = self._timed.clocks.now(), resource.getrusage(resource.RUSAGE_SELF)
         try:
             yield
         finally:
             after = resource.getrusage(resource.RUSAGE_SELF)
             costs = {
                 "threads": request.threads,
-                "whole": (_clocks() - clocks).round(4).tolist(),
+                "whole": (self._timed.clocks.now() - clocks).round(4).tolist(),
                 "reading": self._timed.reading.round(4).tolist(),
                 "putting": self._timed.putting.round(4).tolist(),
                 "user": round(after.ru_utime - before.ru_utime, 4),
@@ -100,37 +103,43 @@ class AttemptLog:
                 path.replace(path.with_suffix(".old"))
 
 
+class _Clocks:
+    """Of the thread that makes them. To open their file would take longer than to read a small part."""
+
+    def __init__(self) -> None:
+        self._statistics = -1
+        with suppress(OSError):
+            self._statistics = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+            weakref.finalize(self, os.close, self._statistics)
+
+    def now(self) -> NDArray[np.float64]:
+        """Wall seconds, and the seconds that the thread has spent on a core and in the queue for one."""
+        queued = int(os.pread(self._statistics, 64, 0).split()[1]) / 1e9 if self._statistics >= 0 else 0
+        return np.array([time.monotonic(), time.thread_time(), queued])
+
+
 class _TimedBlobs:
-    """Passes every call on to a blob store, and adds up the `_clocks` of its reads and of its puts."""
+    """Passes every call on to a blob store, and adds up the `clocks` of its reads and of its puts."""
 
     def __init__(self, blobs: Blobs) -> None:
         self._blobs = blobs
+        self.clocks = _Clocks()
         self.reading, self.putting = np.zeros(3), np.zeros(3)
 
     def __getattr__(self, name: str) -> Any:
         member = getattr(self._blobs, name)
         if not callable(member):
             return member
-        return _timed(member, self.putting if name in _PUTS else self.reading)
+        return partial(self._time, member, self.putting if name in _PUTS else self.reading)
 
-
-def _timed(function: Callable[..., object], total: NDArray[np.float64]) -> Callable[..., object]:
-    def call(*args: object, **options: object) -> object:
-        before = _clocks()
+    def _time(
+        self, function: Callable[..., object], total: NDArray[np.float64], /, *args: object, **options: object
+    ) -> object:
+        before = self.clocks.now()
         try:
             return function(*args, **options)
         finally:
-            total[:] += _clocks() - before
-
-    return call
-
-
-def _clocks() -> NDArray[np.float64]:
-    """Wall seconds, and the seconds that this thread has spent on a core and in the queue for one."""
-    queued = 0.0
-    with suppress(OSError):
-        queued = int(Path("/proc/thread-self/schedstat").read_bytes().split()[1]) / 1e9
-    return np.array([time.monotonic(), time.thread_time(), queued])
+            total += self.clocks.now() - before
 
 
 class _EveryResult(dict[str, list[Result]]):

@@ -13,6 +13,7 @@ Published runs hold such groups, so every group that was ever valid must stay so
 """
 
 from collections.abc import Iterator, Sequence
+from functools import reduce
 from itertools import pairwise
 from typing import Any, TypeAlias
 
@@ -21,7 +22,7 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of
+from graphquilt.kernels.grouping import bounds_of, plain
 from graphquilt.kernels.simd import count_ones, in_eights, load_word, store_word, unpack_eight
 
 Integers: TypeAlias = NDArray[Any]
@@ -39,6 +40,8 @@ _SHORT_LEAST_MASK = 0x7FFFFF
 _SHORT = -(1 << 63)
 _NARROW = 56
 """A value of at most so many bits lies within the eight bytes from its first one."""
+_PADDING = 64
+"""The kernel reads so many bytes past a group's last word."""
 _CHUNK = 512
 """So many values fill whole words, whatever their width."""
 
@@ -278,11 +281,19 @@ def _counts(headers: I64) -> I64:
     return np.array([_count(header) for header in headers])
 
 
+@kernel("i8(i8[::1], i8[::1])")
+def _total(words: I64, cursors: I64) -> int:
+    total = 0
+    for at in cursors:
+        total += _count(words[at])
+    return total
+
+
 def pack(columns: Sequence[tuple[Integers, I64]]) -> list[I64]:
     """Pack columns, each given with the bounds of its groups. Section i holds group i of every column."""
-    columns = [(np.require(column, requirements=["C", "W"]), bounds) for column, bounds in columns]
+    columns = [(plain(column), bounds) for column, bounds in columns]
     shapes = [_measure(column, bounds) for column, bounds in columns]
-    starts = bounds_of(np.sum([sizes for _, _, sizes in shapes], axis=0))
+    starts = bounds_of(reduce(np.add, [sizes for _, _, sizes in shapes]))
     words = np.empty(starts[-1] + 1, np.int64)
     cursors = starts[:-1].copy()
     for (column, bounds), shape in zip(columns, shapes, strict=True):
@@ -290,12 +301,21 @@ def pack(columns: Sequence[tuple[Integers, I64]]) -> list[I64]:
     return [words[start:stop] for start, stop in pairwise(starts.tolist())]
 
 
+def _room_of(section: memoryview) -> memoryview | None:
+    """The array that the section begins, if that goes on for long enough. It then needs no copy."""
+    room = section.obj
+    if not isinstance(room, np.ndarray) or room.nbytes < section.nbytes + _PADDING or section.readonly:
+        return None
+    begins_it = room.flags.owndata and room.ctypes.data == np.frombuffer(section, np.uint8).ctypes.data
+    return room.data.cast("B")[: room.nbytes // 8 * 8] if begins_it and room.ndim == 1 else None
+
+
 class Unpacker:
     """Reads columns in the order in which they were packed, and joins the groups that these sections hold."""
 
     def __init__(self, sections: Sequence[memoryview]) -> None:
-        padding = bytes(64)  # The kernel reads a little past a group's last word.
-        self._words = np.frombuffer(bytearray().join([*sections, padding]), np.int64)
+        room = _room_of(sections[0]) if len(sections) == 1 else None
+        self._words = np.frombuffer(room or bytearray().join([*sections, bytes(_PADDING)]), np.int64)
         self._cursors = bounds_of([section.nbytes // 8 for section in sections])[:-1]
 
     def counts(self) -> I64:
@@ -303,7 +323,7 @@ class Unpacker:
         return _counts(self._words[self._cursors])
 
     def next(self, dtype: type[np.integer] = np.int32) -> Integers:
-        column = np.empty(self.counts().sum(), dtype)
+        column = np.empty(_total(self._words, self._cursors), dtype)
         _read(self._words, self._cursors, column)
         return column
 

@@ -103,6 +103,7 @@ class Columns(Deferrable):
 
     def take(self, rows: I32 | I64) -> Self:
         """The given rows of every column. A record with a ragged column must override this."""
+        rows = np.asarray(rows, np.int64)  # Or NumPy would widen them for each column.
         return type(self)(*(getattr(self, column.name).take(rows, axis=0) for column in schema(type(self))))
 
     def pop(self, column: str) -> NDArray[Any]:

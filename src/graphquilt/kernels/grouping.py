@@ -18,6 +18,7 @@ from graphquilt.kernels.simd import prefetch, prefetch_item
 Values = TypeVar("Values", bound=NDArray[Any])
 
 _SIZES = ("u1", "u4", "u8")
+_UNSIGNED = {np.dtype(size).itemsize: np.dtype(size) for size in _SIZES}
 _AHEAD = 64
 """Memory is prefetched this many rows before it is needed."""
 _SHORT_RANGE = 8
@@ -86,8 +87,14 @@ def _scatter(values: NDArray[Any], positions: I32, scattered: NDArray[Any]) -> N
         scattered[np.uint32(positions[at])] = values[at]
 
 
+def plain(values: Any, dtype: type | None = None) -> NDArray[Any]:
+    """Contiguous and writable, as kernels take them. `np.require` is slower than most calls of one."""
+    array = np.asarray(values, dtype, order="C")
+    return array if array.flags.writeable else array.copy()
+
+
 def _bits(values: NDArray[Any]) -> NDArray[Any]:
-    return np.require(values, requirements=["C", "W"]).view(f"u{values.itemsize}")
+    return plain(values).view(_UNSIGNED[values.itemsize])
 
 
 def take(values: Values, rows: I32, out: NDArray[Any] | None = None) -> Values:
@@ -116,12 +123,12 @@ def joined(*parts: Values) -> Values:
 
 def inverse(order: I32 | I64) -> I32:
     """The inverse of a permutation, which says where each row went."""
-    return scatter(np.arange(len(order), dtype=np.int32), np.require(order, np.int32, ["C", "W"]))
+    return scatter(np.arange(len(order), dtype=np.int32), plain(order, np.int32))
 
 
 def bounds_of(counts: I32 | I64 | list[int]) -> I64:
     """The offsets of consecutive groups of these sizes: group g is bounds[g]:bounds[g + 1]."""
-    return _running_sums(np.require(counts, np.int64, ["C", "W"]))
+    return _running_sums(plain(counts, np.int64))
 
 
 @kernel("i8[::1](i8[::1])")

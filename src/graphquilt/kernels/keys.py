@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
 from graphquilt.kernels.compiling import inline, kernel
-from graphquilt.kernels.grouping import bounds_of, scatter, spread, table_size, take
+from graphquilt.kernels.grouping import bounds_of, plain, scatter, spread, table_size, take
 from graphquilt.kernels.randomness import below, derive, mix
 from graphquilt.kernels.simd import load_word, prefetch, prefetch_item, store_word
 
@@ -248,7 +248,7 @@ def _bytes_of(strings: pa.Array) -> tuple[I64, U8]:
     _, offsets, data = strings.buffers()
     bounds = np.frombuffer(offsets, np.int64)[strings.offset : strings.offset + len(strings) + 1]
     text = np.frombuffer(data or b"", np.uint8)[bounds[0] : bounds[-1]]
-    return bounds - bounds[0], np.require(text, requirements="W")
+    return bounds - bounds[0], plain(text)
 
 
 class Keys(Columns):
@@ -334,7 +334,7 @@ class Keys(Columns):
         Either all or none may be `without_hashes`.
         """
         columns = self.types, self.words, self.lengths, self.text
-        return _distinct(*(np.require(column, None, ["C", "W"]) for column in columns))  # type: ignore[arg-type]
+        return _distinct(*map(plain, columns))
 
     def by_shard(self, type_names: Sequence[str], shards: int) -> tuple["Keys", I64, I32]:
         """Return (keys, bounds, codes): the distinct keys in order of shard, and each row's index among them.

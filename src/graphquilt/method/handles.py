@@ -12,6 +12,7 @@ import numpy as np
 from graphquilt.kernels import elementary
 from graphquilt.kernels.columns import F32, I32, I64, U8
 from graphquilt.kernels.compiling import kernel
+from graphquilt.kernels.grouping import plain
 from graphquilt.method import tuning
 
 TYPES = 16
@@ -70,7 +71,7 @@ def _by_grade(values: F32, handles: I64) -> F32:
 
 
 def by_grade(values: F32, handles: I64) -> F32:
-    return _by_grade(values, np.require(handles, np.int64, ["C", "W"]).reshape(-1)).reshape(np.shape(handles))
+    return _by_grade(values, plain(handles, np.int64).reshape(-1)).reshape(np.shape(handles))
 
 
 def degrees(handles: I64) -> F32:

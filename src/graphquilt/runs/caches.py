@@ -28,6 +28,11 @@ def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
     if previous and (index := previous.record.cache) and _suits(previous.record, run):
         with suppress(BlobLostError):
             refs = cache.outputs(blobs, index)
+            refs = [
+                ref
+                for ref, sound in zip(refs, blobs.audit(refs, deep=False, quick=True), strict=True)
+                if not sound
+            ]
             if sharing.still_there(blobs, refs) == refs and all(blobs.audit(refs, deep=False)):
                 use = cache_use(run.spec, blobs, index)
     if use and not run.spec.settings.low_disk and blobs.nodes:

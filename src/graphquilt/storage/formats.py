@@ -21,6 +21,7 @@ OFFSET = struct.Struct("<Q")
 SECTION_CHECKSUM = struct.Struct("<Q")
 ROW_CHECKSUM_BYTES = 4
 
+_SMALL_BYTES = 4 << 20
 _GOLDEN = 0x9E3779B97F4A7C15
 _OF_A_STASH = "0" * 32
 """How the digest of a stash ends."""
@@ -113,6 +114,8 @@ def seal_sections(space: str, sections: Sequence[Bytes], affinity: int | None = 
     pieces: list[bytes | memoryview] = [HEADER.pack(MAGIC, 0, len(views), salt), offsets.tobytes()]
     for index, view in enumerate(views):
         pieces += view, SECTION_CHECKSUM.pack(_bind(hashes[index], salt, index))
+    if offsets[-1] < _SMALL_BYTES:
+        return _name(space, memoryview(bytearray().join(pieces)), affinity)
     # Unlike `bytes.join`, NumPy lets other threads run meanwhile, and asks for huge pages.
     return _name(space, np.concatenate([np.frombuffer(piece, np.uint8) for piece in pieces]).data, affinity)
 
@@ -152,6 +155,8 @@ def hash_of(pieces: Iterable[memoryview], like: str) -> str:
 
 def _flat(section: Bytes) -> memoryview:
     if isinstance(section, np.ndarray):
+        if section.ndim == 1 and section.size and section.dtype == np.int64 and section.flags.c_contiguous:
+            return section.data.cast("B")
         return np.ascontiguousarray(section).reshape(-1).view(np.uint8).data
     view = memoryview(section)
     return view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())

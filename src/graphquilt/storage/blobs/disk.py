@@ -142,6 +142,8 @@ class Disk:
         self.stamp = Stamp(self.root, name, is_private=self._is_private)
         self.notice = Notice(self.root)
         self._volume = volume
+        self._prefix = f"{self.root}/"
+        """Paths are mostly strings, because joining others would take longer than reading a small section."""
         self._incoming = self.root / ".incoming"
         self._failed = FailedCopies()
         self._cache_tables = cache_tables
@@ -327,10 +329,10 @@ class Disk:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _path(self, space: str, digest: str) -> str:
-        check_space(space)
-        _check_digest(digest)
-        # A string, because joining Paths would take longer than reading a small section.
-        return f"{self.root}/{space}/{digest}"
+        if not (SPACE.fullmatch(space) and DIGEST.fullmatch(digest)):
+            check_space(space)
+            _check_digest(digest)
+        return f"{self._prefix}{space}/{digest}"
 
 
 def _digest(path: Path, *, from_disk: bool) -> str:

@@ -21,7 +21,8 @@ from graphquilt.storage.formats import HEADER, OFFSET, ROW_CHECKSUM_BYTES
 _MOST_OPEN = 32
 _ABSENT = (FileNotFoundError, NotADirectoryError)
 _SPAN = struct.Struct("<QQ")
-_ONE_READ = 1 << 30
+_SPARE_BYTES = 64
+"""With these after it, a large section is unpacked where it lies."""
 _BLOCK_BYTES = 256 << 10
 """Linux may read megabytes ahead in each file of a shuffle, and then evict them before they are wanted."""
 _PARTS_AHEAD = 4
@@ -68,11 +69,13 @@ class _File:
             os.posix_fadvise(self.descriptor, start, len(self.ahead), os.POSIX_FADV_WILLNEED)
         elif size > _LARGE_BYTES:
             os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_NORMAL)
-        if size <= _ONE_READ:
+        if size < _BLOCK_BYTES:
             return memoryview(os.pread(self.descriptor, size, start))
-        # Linux reads less than 2 GiB at a time.
-        starts = range(start, end, _ONE_READ)
-        return memoryview(b"".join(os.pread(self.descriptor, min(_ONE_READ, end - at), at) for at in starts))
+        room = np.empty(size + _SPARE_BYTES, np.uint8).data
+        done = 0  # Linux reads less than 2 GiB at a time.
+        while done < size and (got := os.preadv(self.descriptor, [room[done:size]], start + done)):
+            done += got
+        return room[:done]
 
 
 class PartReader:
@@ -115,7 +118,8 @@ class PartReader:
                 span = indices.item(indices.argmax()) + 1 - first
             if span <= _DENSE * len(indices):
                 table = self._read_table(space, digest, width, first, span)
-                return table.take(indices - first, axis=0).data.cast("B")
+                is_whole = span == len(indices) and (indices[1:] > indices[:-1]).all()
+                return (table if is_whole else table.take(indices - first, axis=0)).data.cast("B")
             if len(indices) <= self._few_rows and not _are_close(len(indices) - _FEWER_ROWS, span * width):
                 file, stride = self._file(space, digest).descriptor, width + ROW_CHECKSUM_BYTES
                 rows = b"".join(

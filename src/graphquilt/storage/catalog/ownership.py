@@ -118,6 +118,9 @@ class Stamp:
         store, catalog = text.split(" ")
         return Owner(store, catalog)
 
+    def names(self, catalog: str) -> bool:
+        return self.owner() == (self.store, catalog)
+
     def exists(self) -> bool:
         return self._file.exists()
 
@@ -155,6 +158,8 @@ class Stamp:
 
     def claim(self, catalog: str = "", *, take_over: bool = False) -> None:
         """Like `check`, but a folder that has no owner yet is stamped first."""
+        if self.names(catalog) and not take_over:
+            return
         if not (take_over or self.exists()):  # This takes no lock, so a paused writer keeps nobody out.
             make_folder(self._folder)
             if self._is_private:

@@ -105,7 +105,7 @@ class Store:
     def follow_own_catalog(self, catalog: str, *, is_deletion: bool) -> None:
         """Ask it if a writer is ahead of us. We may also have missed a restore, if we were paused or away."""
         stamp = self.disk.stamp
-        if self.own_catalog is None:
+        if self.own_catalog is None or (not is_deletion and stamp.names(catalog)):
             return
         if stamp.is_unclaimed(catalog):
             stamp.claim(self.own_catalog())

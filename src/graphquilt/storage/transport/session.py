@@ -154,9 +154,12 @@ class Session:
             size = sum(map(len, chunk))
             framed = [b"%x\r\n" % size, *chunk, b"\r\n"] if size else []
             # Without the cork, each TLS record would travel in a packet of its own.
-            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            self._connection.sendall(b"".join([head, *framed, b"0\r\n\r\n" * is_last]))
-            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+            message = b"".join([head, *framed, b"0\r\n\r\n" * is_last])
+            if has_many_records := len(message) > _TLS_RECORD_BYTES:
+                self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            self._connection.sendall(message)
+            if has_many_records:
+                self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
             self._count("sent_bytes", size)
 
 
