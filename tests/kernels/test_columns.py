@@ -210,3 +210,12 @@ def test_handles_and_links_have_room_for_far_more_than_two_billion_nodes():
     assert handles.numbers(made).tolist() == numbers.tolist()
     assert handles.types(made).tolist() == [0, 15, 1]
     assert np.allclose(handles.degrees(made), [1, 2**9.5, 2**31])
+
+
+@pytest.mark.parametrize(("before", "after"), [(0, 0), (0, 8), (0, 67), (8, 64)])
+def test_a_section_unpacks_alike_wherever_it_lies_in_an_array(before, after):
+    values = np.arange(1000, dtype=np.int32) ** 2
+    [packed] = pack([(values, np.array([0, len(values)]))])
+    room = np.full(before + packed.nbytes + after, 255, np.uint8)
+    room[before:][: packed.nbytes] = packed.view(np.uint8)
+    assert np.array_equal(Unpacker([room.data[before:][: packed.nbytes]]).next(), values)

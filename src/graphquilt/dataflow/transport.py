@@ -221,7 +221,7 @@ def unpack_sections(kind: type[T], sections: Sequence[memoryview]) -> Shuffle[T]
     del sections  # The unpacker has a copy.
     columns = schema(kind)
     bounds = bounds_of(packed.counts() // columns[0].width)
-    return Shuffle(kind(*(_next_column(packed, column) for column in columns)), bounds)
+    return Shuffle(kind.drawn_from(_next_column(packed, column) for column in columns), bounds)
 
 
 def _checked(rows: Columns) -> Iterator[tuple[Column, NDArray[Any]]]:

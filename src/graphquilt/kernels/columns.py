@@ -1,6 +1,6 @@
 """Array types, and records of named, typed columns."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache
 from typing import (
@@ -93,6 +93,11 @@ class Columns(Deferrable):
     @classmethod
     def empty(cls) -> Self:
         return cls(*(np.empty((0, *column.row_shape), column.dtype) for column in schema(cls)))
+
+    @classmethod
+    def drawn_from(cls, columns: Iterator[NDArray[Any]]) -> Self:
+        """From its stored columns, each of which is unpacked when it is drawn."""
+        return cls(*columns)
 
     @classmethod
     def concatenated(cls, records: Sequence["Columns"]) -> Self:

@@ -65,11 +65,12 @@ def patch_directory(
     old = last.keys_among(labels.types).shortened()
     types = _recode(new.pop("types"), sent.bounds, codes.types, codes.type_counts)
     keys, of_sent = _extended(old, Keys(types, *map(new.pop, ("words", "lengths", "text"))))
+    del types
 
     entry_bounds = bounds_of(new.relation_counts)[sent.bounds]
     relations = _recode(new.pop("relations"), entry_bounds, codes.relations, codes.relation_counts)
-    summaries: list[Summaries] = [Summaries(**vars(new), relations=relations)]
     unconnected = np.flatnonzero(new.relation_counts == 0)
+    summaries = [Summaries(**{name: new.pop(name) for name in list(vars(new))}, relations=relations)]
     origins = codes.origins[np.searchsorted(sent.bounds, unconnected, side="right") - 1]
     summed_up, mentioned = of_sent, of_sent[unconnected]
     if kept:

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from typing import Annotated, Any, NamedTuple
+from itertools import islice
+from typing import Annotated, Any, NamedTuple, Self, cast
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +15,7 @@ from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Split, listed_split
-from graphquilt.kernels.columns import I32, I64, Columns, Width
+from graphquilt.kernels.columns import I32, I64, Columns, Width, schema
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method.recency import UNDATED
@@ -42,6 +43,13 @@ _EdgeColumns = dict[InputColumn, pa.Array]
 
 class SplitKeys(Summaries, Keys):
     """A split's distinct keys, `shortened` and `without_hashes`, each with the summary of its arcs there."""
+
+    @classmethod
+    def drawn_from(cls, columns: Iterator[NDArray[Any]]) -> Self:
+        """The summaries wait until they are used. A shard has no room for them beside the keys."""
+        record = cls.deferred(lambda: cast(Self, Summaries(*columns)))
+        vars(record).update(vars(Keys(*islice(columns, len(schema(Keys))))))
+        return record
 
 
 class SplitEdges(Columns):
