@@ -86,8 +86,10 @@ def parts_of(data: memoryview) -> Iterator[memoryview]:
 
 def pack_indices(indices: NDArray[np.uint32]) -> bytes:
     """Rows are mostly asked for in order, so only the first byte of each gap tells much. Those go first."""
-    gaps = np.diff(indices, prepend=np.uint32(0))
-    return zlib.compress(gaps.view(np.uint8).reshape(-1, 4).T.tobytes(), level=1)
+    gaps = indices.copy()
+    gaps[1:] -= indices[:-1]
+    packer = zlib.compressobj(1, strategy=zlib.Z_RLE)  # Nothing repeats here but zeros.
+    return packer.compress(gaps.view(np.uint8).reshape(-1, 4).T.tobytes()) + packer.flush()
 
 
 def unpack_indices(packed: bytes) -> NDArray[np.uint32]:
