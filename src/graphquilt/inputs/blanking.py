@@ -21,7 +21,7 @@ def blanked(file: BoundFile, spool: Spool) -> BoundFile:
 
     Every row keeps its position, so the splits are those of the same table in a bucket.
     """
-    source, metadata = file.source, file.metadata
+    source = file.source
     if source.deleted is None or source.pinned:
         return file
     columns = sorted(file.read_columns)
@@ -43,14 +43,11 @@ def blanked(file: BoundFile, spool: Spool) -> BoundFile:
             raise ValueError(
                 "it has deleted rows, and a row group too large to copy without them. Compact it"
             )
-    layout = {
-        "blocks": tuple(
-            new if old.rows else NO_ROWS for old, new in zip(metadata.blocks, footer.blocks, strict=True)
-        ),
-        "pages": footer.pages,
-        "tail_bytes": footer.tail_bytes,
-    }
-    return file._replace(source=copy, metadata=metadata.model_copy(update=layout))
+    pairs = zip(file.metadata.blocks, footer.blocks, strict=True)
+    blocks = tuple(new if old.rows else NO_ROWS for old, new in pairs)
+    return file._replace(source=copy).with_metadata(
+        blocks=blocks, pages=footer.pages, tail_bytes=footer.tail_bytes
+    )
 
 
 def _without_dictionaries(kind: pa.DataType) -> pa.DataType:

@@ -8,18 +8,20 @@ import math
 import os
 import posixpath
 import re
+import sys
 import time
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
-from functools import partial
+from dataclasses import dataclass, field, replace
+from functools import lru_cache, partial
 from pathlib import Path
+from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, Final, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import xxhash
 from obstore import exceptions
-from pydantic import ConfigDict, Field
+from pydantic import ConfigDict, Field, with_config
 
 from graphquilt.errors import (
     AccessDeniedError,
@@ -55,7 +57,8 @@ ReadRange: TypeAlias = Callable[[int, int], memoryview]
 Put: TypeAlias = Callable[[Sequence[memoryview]], BlobRef]
 FileKind: TypeAlias = Literal["edges", "nodes"]
 
-
+NOTHING: Final[Mapping[Any, Any]] = MappingProxyType({})
+"""There may be a million files, so what is kept for each has slots, and shares all that it can."""
 CHANGED: Final = "it has changed since the snapshot was taken"
 GONE: Final = "no such object"
 
@@ -79,7 +82,9 @@ class Extent(NamedTuple):
         )
 
 
-class InputFile(Frozen):
+@with_config(extra="ignore")
+@dataclass(frozen=True, slots=True)
+class InputFile:
     """A file whose contents are pinned, so that every task reads the same bytes."""
 
     name: str
@@ -96,12 +101,12 @@ class InputFile(Frozen):
         """Keep only the extents of these bytes and of the file's tail, so that a split's record is small."""
         tail = self.size - tail_bytes
         needed = (e for e in self.extents if (e.start < stop and start < e.stop) or tail < e.stop)
-        return self.model_copy(update={"extents": tuple(needed)})
+        return replace(self, extents=tuple(needed))
 
     def reader(self, blobs: Blobs) -> ReadRange:
         if self.url is None:
             return partial(_read_extents, blobs, self.extents)
-        return partial(_read_object, self.url, self.checksum)
+        return _Object(self.url, self.checksum)
 
 
 class Block(NamedTuple):
@@ -158,6 +163,22 @@ class Metadata(Frozen):
     def rows(self) -> int:
         return sum(block.rows for block in self.blocks)
 
+    def packed(self) -> "PackedMetadata":
+        columns, key, rest = self.model_dump_json(exclude_defaults=True).partition(',"blocks":[')
+        return PackedMetadata(sys.intern(columns + key), rest.encode())
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class PackedMetadata:
+    """Its JSON takes a tenth of the room, since most files begin it alike."""
+
+    _head: str
+    _rest: bytes
+
+    @lru_cache(64)  # noqa: B019 - the files are looked at one after another.
+    def unpacked(self) -> Metadata:
+        return Metadata.model_validate_json(self._head.encode() + self._rest)
+
 
 class ColumnNames(NamedTuple):
     """What a table with a log now calls the columns of its files. It no longer has those that are missing."""
@@ -195,7 +216,7 @@ class SourceFile:
     """This is set for a file that needs no copy: an object with an ETag, or one that the home has already."""
     metadata: Metadata | None = None
     """This is set if it is known without reading the file."""
-    constants: Mapping[str, object] = field(default_factory=dict)
+    constants: Mapping[str, object] = field(default_factory=lambda: NOTHING)
     """In a table with a log, the value that all the file's rows have in each column that it lacks."""
     names: ColumnNames | None = None
     """This is set in a table with a log, whose columns may have been renamed or dropped."""
@@ -207,14 +228,19 @@ class SourceFile:
     """That of its Delta or Iceberg table."""
     written: float = 0
     """When it was last modified, in seconds since the epoch, if that is known."""
-    stamp: str = ""
-    """Where it is, and something that changes whenever its bytes do. It is empty if nothing does."""
     edition: str = ""
-    """Like the `stamp`, but it is there even if a write in the same instant might not change it."""
+    """Something that changes whenever its bytes do, unless they are written in the same instant."""
+    stamped_at: str | None = None
+    """If any write would change that, where it is. This is empty if the edition says so itself."""
     flaw: str = ""
     """What is wrong with the write of which it is a part. All those parts have the same text."""
     censor: Callable[[int, memoryview], memoryview] = lambda _, data: data
     """Turns its bytes from some offset on into those that a copy may have."""
+
+    @property
+    def stamp(self) -> str:
+        """By this it is surely recognised, unless it is empty."""
+        return "" if self.stamped_at is None else f"{self.stamped_at} {self.edition}".removeprefix(" ")
 
     @property
     def is_text(self) -> bool:
@@ -247,11 +273,11 @@ def open_local(path: str | Path, name: str, holds: FileKind) -> SourceFile:
     if name != name.encode(errors="replace").decode():
         raise BadInputError(f"{name}: the file's name is not UTF-8; rename it")
     listed = os.stat(path)  # noqa: PTH116 - a `Path` for each of a million files would take a gigabyte.
-    read = _LocalFile(os.fspath(path), name, version := _version_of(listed))
-    edition = str(version)
-    stamp = f"{Path(path).absolute()} {edition}" if _shows_changes(listed) else ""
+    folder, last = os.path.split(path)
+    read = _LocalFile(posixpath.join(Path(folder).absolute(), last), name, _version_of(listed))
+    at = read.path if _shows_changes(listed) else None
     return SourceFile(
-        name, holds, listed.st_size, read, written=listed.st_mtime, stamp=stamp, edition=edition
+        name, holds, listed.st_size, read, written=listed.st_mtime, edition=read.version, stamped_at=at
     )
 
 
@@ -259,7 +285,7 @@ def open_local(path: str | Path, name: str, holds: FileKind) -> SourceFile:
 class _LocalFile:
     path: str
     name: str
-    version: tuple[int, ...]
+    version: str
 
     def __call__(self, start: int, stop: int) -> memoryview:
         data = np.empty(stop - start, np.uint8).data  # It comes in huge pages, as `bytes` do not.
@@ -289,26 +315,31 @@ def failure_to_read(message: str, cause: Exception) -> GraphquiltError:
     return GraphquiltError(message) if is_the_machines(cause) else BadInputError(message)
 
 
-def _version_of(found: os.stat_result) -> tuple[int, ...]:
+def _version_of(found: os.stat_result) -> str:
     """A tool such as rsync keeps the size and the time of modification, but cannot keep the other two."""
-    return found.st_size, found.st_mtime_ns, found.st_ino, found.st_ctime_ns
+    return str((found.st_size, found.st_mtime_ns, found.st_ino, found.st_ctime_ns))
 
 
 def open_object(url: str, listed: "ObjectMeta", name: str, holds: FileKind) -> SourceFile:
     pinned = InputFile(name=name, holds=holds, size=listed["size"], checksum=listed["e_tag"] or "", url=url)
-    read = partial(_read_object, url, pinned.checksum)
+    read = _Object(url, pinned.checksum)
     written = listed["last_modified"].timestamp()
     edition = f"{url} {pinned.size} {written} {pinned.checksum}"
-    stamp = edition if pinned.checksum else ""
-    return SourceFile(name, holds, pinned.size, read, pinned, written=written, stamp=stamp, edition=edition)
+    at = "" if pinned.checksum else None
+    return SourceFile(name, holds, pinned.size, read, pinned, written=written, edition=edition, stamped_at=at)
 
 
-def _read_object(url: str, etag: str, start: int, stop: int) -> memoryview:
-    if start >= stop:  # A store refuses an empty range.
-        return memoryview(b"")
-    store, key = locate(url)
-    with bucket_errors(url):
-        return memoryview(store.get(key, options={"if_match": etag, "range": (start, stop)}).bytes())
+@dataclass(frozen=True, slots=True)
+class _Object:
+    url: str
+    etag: str
+
+    def __call__(self, start: int, stop: int) -> memoryview:
+        if start >= stop:  # A store refuses an empty range.
+            return memoryview(b"")
+        store, key = locate(self.url)
+        with bucket_errors(self.url):
+            return memoryview(store.get(key, options={"if_match": self.etag, "range": (start, stop)}).bytes())
 
 
 @contextmanager

@@ -1,11 +1,12 @@
 """A graph's tables and files, as the client has found them."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from graphquilt.inputs import schema
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import Metadata, SourceFile
+from graphquilt.inputs.files import Metadata, PackedMetadata, SourceFile
 from graphquilt.inputs.splits import Declared
 from graphquilt.inputs.tables import canonical
 from graphquilt.settings import InputSettings
@@ -48,11 +49,18 @@ class FoundTable:
 class BoundFile(NamedTuple):
     table: FoundTable
     source: SourceFile
-    metadata: Metadata
-    """A block that lies outside the window on time has no rows here."""
+    packed: PackedMetadata
     binding: schema.Binding
-    deleted: dict[int, Deleted]
+    deleted: Mapping[int, Deleted]
     """By block."""
+
+    @property
+    def metadata(self) -> Metadata:
+        """A block that lies outside the window on time has no rows here."""
+        return self.packed.unpacked()
+
+    def with_metadata(self, **changes: object) -> "BoundFile":
+        return self._replace(packed=self.metadata.model_copy(update=changes).packed())
 
     @property
     def tested(self) -> tuple[schema.Field, ...]:

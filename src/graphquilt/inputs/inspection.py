@@ -1,8 +1,8 @@
 """Finding a graph's files, and learning from their footers and headers how each is to be read."""
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import replace
-from functools import partial
+from functools import lru_cache, partial
 from itertools import compress
 from typing import NamedTuple
 
@@ -13,7 +13,7 @@ from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import id_kinds, naming, parquet, schema, sources, stored, text, windowing
 from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import ArchivedError, FileKind, Metadata, SourceFile
+from graphquilt.inputs.files import NOTHING, ArchivedError, FileKind, Metadata, SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.known import KnownFiles
 from graphquilt.inputs.splits import Declared, Origin, Snapshot
@@ -75,9 +75,10 @@ def inspect(
         listings = [each.of_only(only) for each in listings]
     known = KnownFiles()
     if blobs and known_files:
-        present = [(file, table.settings) for table, _, rest, _ in listings for file in table.files + rest]
+        present = ((file, table.settings) for table, _, rest, _ in listings for file in table.files + rest)
         known = KnownFiles.among(present, blobs, known_files)
     listed = _open_tables(listings, known)
+    del known
     if earlier and earlier.kept_strings is not None:
         published_strings = partial(set, earlier.kept_strings)
     elif earlier:  # Its version surveyed no times, and so kept all such files.
@@ -241,8 +242,14 @@ def opened_file(
         raise
     if not metadata.rows:
         return None
-    opened = BoundFile(table, file, metadata, {}, _deleted(file, metadata))
-    return windowing.surveyed(opened._replace(binding=schema.bind_time(_shape(opened))))
+    source = replace(file, metadata=None) if file.metadata else file
+    opened = BoundFile(table, source, metadata.packed(), {}, _deleted(file, metadata))
+    return windowing.surveyed(opened._replace(binding=_shared(*schema.bind_time(_shape(opened)).items())))
+
+
+@lru_cache
+def _shared(*fields: tuple[InputColumn, schema.Field]) -> schema.Binding:
+    return dict(fields)
 
 
 def _readable(file: SourceFile, settings: InputSettings, known: KnownFiles, spool: Spool) -> SourceFile:
@@ -264,19 +271,19 @@ def _shape(file: BoundFile) -> schema.Shape:
 
 
 def bound(files: Sequence[BoundFile], assumed: schema.Assumed | None) -> list[BoundFile]:
-    shapes: dict[object, schema.Shape] = {}
-    likenesses = []
+    shapes: dict[object, tuple[int, schema.Shape]] = {}
+    places = []
     for file in files:
         shape = _shape(file)
-        likenesses.append((file.table, shape.holds, tuple(shape.fields.items())))
-        shapes.setdefault(likenesses[-1], shape)
-    bindings = dict(zip(shapes, schema.bind(list(shapes.values()), assumed), strict=True))
-    return [file._replace(binding=bindings[each]) for file, each in zip(files, likenesses, strict=True)]
+        likeness = file.table, shape.holds, tuple(shape.fields.items())
+        places.append(shapes.setdefault(likeness, (len(shapes), shape))[0])
+    bindings = schema.bind([shape for _, shape in shapes.values()], assumed)
+    return [file._replace(binding=bindings[place]) for file, place in zip(files, places, strict=True)]
 
 
-def _deleted(file: SourceFile, metadata: Metadata) -> dict[int, Deleted]:
+def _deleted(file: SourceFile, metadata: Metadata) -> Mapping[int, Deleted]:
     if file.deleted is None:
-        return {}
+        return NOTHING
     with schema.as_bad_input(file.name):
         return file.deleted.by_block([block.rows for block in metadata.blocks])
 
@@ -301,7 +308,8 @@ def with_kinds_of_ids(
             elif field.is_text and choice == "int":
                 kinds[index, ids] = "integer"
             elif field.is_text or field.kind == "string":
-                kinds[index, ids] = "string"
+                if field.kind != "string":
+                    kinds[index, ids] = "string"
                 with_strings.append((file, ids))
     columns = in_parallel(lambda end: _text_ids(files[end[0]], end[1]), undecided)
     decided = id_kinds.decide(columns)
@@ -322,7 +330,9 @@ def with_kinds_of_ids(
     settled = list(files)
     for (index, ids), kind in kinds.items():
         if (field := (file := settled[index]).binding[ids]).kind != kind:
-            settled[index] = file._replace(binding=file.binding | {ids: field._replace(kind=kind)})
+            settled[index] = file._replace(
+                binding=_shared(*(file.binding | {ids: field._replace(kind=kind)}).items())
+            )
     return settled, decided.remarks, kept_strings
 
 

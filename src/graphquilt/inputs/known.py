@@ -5,9 +5,10 @@ A file is recognised by its `SourceFile.stamp`.
 
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from functools import cache
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ import xxhash
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError
-from graphquilt.inputs.files import Extent, InputFile, Metadata, SourceFile
+from graphquilt.inputs.files import Extent, InputFile, Metadata, PackedMetadata, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.spans import Window
 from graphquilt.settings import InputSettings
@@ -90,28 +91,41 @@ def known_blobs(blobs: Blobs, listing: BlobRef | None) -> list[BlobRef]:
     return [listing, *copies] if listing else []
 
 
+class _Recalled(NamedTuple):
+    metadata: PackedMetadata
+    size: int
+    copy: InputFile | None
+    fit: int
+
+
 class KnownFiles:
     """Several tables may read one file, each through its own window. So each has an entry of its own."""
 
-    def __init__(self, files: Mapping[tuple[str, Window], KnownFile] | None = None) -> None:
+    def __init__(self, files: Mapping[Window, Mapping[str, _Recalled | None]] | None = None) -> None:
         self._files = files
 
     @classmethod
     def among(
-        cls, present: Sequence[tuple[SourceFile, InputSettings]], blobs: Blobs, listing: BlobRef
+        cls, present: Iterable[tuple[SourceFile, InputSettings]], blobs: Blobs, listing: BlobRef
     ) -> "KnownFiles":
         """Those of the `present` files that the listing has, and whose copies can be used again.
 
         Small files share a blob. If one has gone the others are copied anew, so that its bytes go too.
         """
-        by_key = defaultdict(list)
+        chosen = defaultdict[Window, dict[str, _Recalled | None]](dict)
+        for file, own in present:
+            if file.stamp:
+                chosen[Window.of(own)][_key(file, own)] = None
+        one_of_each: Callable[[BlobRef], BlobRef] = cache(lambda ref: ref)
         for entry in _read(blobs, listing):
-            by_key[entry.key].append(entry)
-        chosen = {}
-        for key, window in {(_key(file, own), Window.of(own)) for file, own in present if file.stamp}:
-            if fitting := [entry for entry in by_key[key] if entry.holds_for(window)]:
-                chosen[key, window] = max(fitting, key=lambda e: (bool(e.copy), e.window == window))
-        same = list(chosen.values())
+            for window, by_key in chosen.items():
+                if entry.key in by_key and entry.holds_for(window):
+                    fit, best = 2 * bool(entry.copy) + (entry.window == window), by_key[entry.key]
+                    if not best or fit > best.fit:
+                        extents = tuple(each._replace(blob=one_of_each(each.blob)) for each in entry.extents)
+                        copy = entry.copy and replace(entry.copy, extents=extents)
+                        by_key[entry.key] = _Recalled(entry.metadata.packed(), entry.size, copy, fit)
+        same = [file.copy for by_key in chosen.values() for file in by_key.values() if file and file.copy]
         refs = list({extent.blob for file in same for extent in file.extents})
         examined = zip(refs, blobs.examine(refs, deep=False, quick=True), strict=True)
         fewest = fewest_copies(blobs.copies)
@@ -121,9 +135,15 @@ class KnownFiles:
         for extent in (extent for file in same for extent in file.extents):
             used[extent.blob].update(extent.sections)
         whole = {ref for ref, sections in used.items() if len(sections) == ref.count}
-        return cls({use: file for use, file in chosen.items() if all(e.blob in whole for e in file.extents)})
+        for by_key in chosen.values():
+            for key, known in by_key.items():
+                if known and known.copy and not whole.issuperset(each.blob for each in known.copy.extents):
+                    by_key[key] = None
+        return cls(chosen)
 
     def recall(self, file: SourceFile, settings: InputSettings) -> SourceFile | None:
-        if not self._files or not (known := self._files.get((_key(file, settings), Window.of(settings)))):
+        by_key = self._files and self._files.get(Window.of(settings))
+        if not (by_key and (known := by_key.get(_key(file, settings)))):
             return None
-        return replace(file, size=known.size, pinned=known.copy or file.pinned, metadata=known.metadata)
+        metadata = known.metadata.unpacked()
+        return replace(file, size=known.size, pinned=known.copy or file.pinned, metadata=metadata)

@@ -2,9 +2,10 @@
 
 import math
 import zlib
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import NamedTuple, TypeAlias
 
 import xxhash
@@ -86,22 +87,41 @@ def period_of(name: str) -> Span:
     return Span(period.earliest - _DAY, period.latest + _DAY) if period else ANY_TIME
 
 
-def roster_of(listed: list[BoundFile], read: list[BoundFile], splits: Sequence[list[RowRange]]) -> bytes:
-    keys = table_keys(file.table for file in listed)
-    excerpts = defaultdict(list)
-    for number, ranges in enumerate(splits):
-        for place, rows in enumerate(ranges):
-            if (file := read[rows.file]).source.holds == "edges":
-                excerpts[file.table, file.source.name].append((number, place))
-    roster = []
+def places_among(read: Sequence[BoundFile], listed: Iterable[BoundFile]) -> Iterator[int | None]:
+    """For each of the `listed` files. Those that are `read` are some of them, in the same order."""
+    place = 0
     for file in listed:
+        is_read = place < len(read) and (read[place].table, read[place].source.name) == (
+            file.table,
+            file.source.name,
+        )
+        yield place if is_read else None
+        place += is_read
+
+
+def roster_of(listed: list[BoundFile], read: list[BoundFile], splits: Sequence[list[RowRange]]) -> bytes:
+    packer = zlib.compressobj(level=1)
+    texts = (_LIST.dump_json([entry])[1:-1] for entry in _entries(listed, read, splits))
+    pieces = chain([b"[", next(texts, b"")], (b"," + text for text in texts), [b"]"])
+    return b"".join(filter(None, map(packer.compress, pieces))) + packer.flush()
+
+
+def _entries(
+    listed: list[BoundFile], read: list[BoundFile], splits: Sequence[list[RowRange]]
+) -> Iterator[Entry]:
+    keys = table_keys(file.table for file in listed)
+    excerpts = ((number, place) for number, ranges in enumerate(splits) for place in range(len(ranges)))
+    upcoming = next(excerpts, None)
+    for file, index in zip(listed, places_among(read, listed), strict=True):
+        own = []
+        while upcoming and splits[upcoming[0]][upcoming[1]].file == index:
+            own += [upcoming] * (file.source.holds == "edges")
+            upcoming = next(excerpts, None)
         span, name = span_of(file), file.source.name
         since, until = Window.of(file.table.settings).bounds if "time" in file.binding else ANY_TIME
         span = period_of(name) if span == ANY_TIME and "time" in file.binding else span
-        own = excerpts[file.table, name]
         count = sum(splits[number][place].rows for number, place in own)
-        roster.append(Entry(Seen(*key_of(keys[file.table], file.source), span, until), since, count, own))
-    return zlib.compress(_LIST.dump_json(roster), level=1)
+        yield Entry(Seen(*key_of(keys[file.table], file.source), span, until), since, count, own)
 
 
 def read_roster(blobs: Blobs, known_files: BlobRef | None) -> list[Entry] | None:

@@ -9,11 +9,12 @@ import json
 import math
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from datetime import datetime
-from functools import partial
-from itertools import accumulate
+from functools import cache, partial
+from itertools import accumulate, chain, pairwise, starmap
+from typing import Any
 
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
@@ -29,7 +30,7 @@ from graphquilt.inputs.files import (
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.inspection import inspect
 from graphquilt.inputs.known import KnownFile, write_known
-from graphquilt.inputs.roster import roster_of
+from graphquilt.inputs.roster import places_among, roster_of
 from graphquilt.inputs.rows import CheckedRows, checked_rows, read_excerpt
 from graphquilt.inputs.spans import Window
 from graphquilt.inputs.splits import (
@@ -55,6 +56,7 @@ SAMPLED_SPLITS = 32
 """How many splits are read to learn what share of the rows a window or a condition keeps."""
 SAMPLED_FILES = 64
 _LONGEST_ORIGINS = 1 << 16
+_FILES_COPIED_AT_ONCE = 16_000
 
 
 @contextmanager
@@ -125,21 +127,22 @@ def take_snapshot(
     for ranges in divided:  # One at a time, since a split takes ten times the room of its section.
         of_its_table = of_tables[files[ranges[0].file].table.name]
         split = Split(excerpts=tuple(map(excerpt, ranges)), of_its_table=of_its_table)
-        sections.append(split.model_dump_json(exclude_defaults=True).encode())
+        sections.append(zlib.compress(split.model_dump_json(exclude_defaults=True).encode(), level=1))
         identities.append(split.identity)
     copies = list(dict.fromkeys(extent.blob for file in pinned for extent in file.extents))
     copies += [dropped.blob] if dropped else []
-    sections += json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
-    pin_of = {(file.table, file.source.name): pin for file, pin in zip(files, originals, strict=True)}
     known = (
-        KnownFile.of(file, pin_of.get((file.table, file.source.name))) for file in listed if file.source.stamp
+        KnownFile.of(file, None if place is None else originals[place])
+        for file, place in zip(listed, places_among(files, listed), strict=True)
+        if file.source.stamp
     )
     if erased:  # A copy has the rows that are left out, and the metadata of text quotes some ids.
         known = (each for each in known if not (each.copy or each.metadata.delimiter))
     tables = dict.fromkeys(file.table for file in files)
     origins = tuple(Origin(table.location, canonical(table.location), table.versions) for table in tables)
     timed = [file.table.settings for file in files if "time" in file.binding]
-    return Snapshot(
+    with_listing = partial(
+        Snapshot,
         source=brief(", ".join(table.origin for table in tables)),
         place=brief(", ".join(table.place for table in tables)),
         asked=brief(", ".join(table.asked for table in tables)),
@@ -149,7 +152,6 @@ def take_snapshot(
         edge_rows=_rows(files, "edges") - _rows_left_out(blobs, files, divided, excerpt, keeps_undated),
         node_rows=_rows(files, "nodes"),
         splits=len(divided),
-        listing=blobs.put_sections(space, sections),
         known_files=write_known(blobs, space, known, roster_of(listed, files, divided)),
         written=_written(files),
         remarks=tuple(remarks),
@@ -163,6 +165,11 @@ def take_snapshot(
         erased_before=erased_before,
         erased_list=dropped.blob if dropped else None,
     )
+    by_file: list[list[Any]] = [given, listed, files, pinned, originals, divided]
+    for each in by_file + [table.files for table in tables]:
+        each.clear()  # The listing takes as much memory again.
+    ends = json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
+    return with_listing(listing=blobs.put_sections(space, [*map(zlib.decompress, sections), *ends]))
 
 
 def _fit_in_a_record(origins: Sequence[Origin]) -> bool:
@@ -245,9 +252,16 @@ def _pin(
     files: Sequence[BoundFile], put: Put | None, splits: Sequence[list[RowRange]] = ()
 ) -> list[InputFile]:
     """Only files of one split share a blob, so a file that goes takes no other split's copies with it."""
+    new = [file for file in files if not file.source.pinned]
     places = [0, *accumulate(not file.source.pinned for file in files)]
-    breaks = {places[ranges[0].file] for ranges in splits}
-    copies = iter(copy_files([without_unread(file) for file in files if not file.source.pinned], put, breaks))
+    breaks = {places[ranges[0].file] for ranges in splits} if put else range(len(new))
+    batches = {at // _FILES_COPIED_AT_ONCE: at for at in sorted(breaks, reverse=True)}
+
+    def copy(start: int, stop: int) -> list[InputFile]:
+        own_breaks = {at - start for at in range(start, stop) if put and at in breaks}
+        return copy_files(list(map(without_unread, new[start:stop])), put, own_breaks)
+
+    copies = chain.from_iterable(starmap(copy, pairwise(sorted({0, *batches.values(), len(new)}))))
     return [file.source.pinned or next(copies) for file in files]
 
 
@@ -266,7 +280,11 @@ def _divide(files: Sequence[BoundFile]) -> list[list[RowRange]]:
         columns = (file.binding[ids].stored_as for ids in schema.ENDS[file.source.holds])
         return sum(file.metadata.widths.get(column or "", 0) for column in columns)
 
-    return divide([FileOutline(f.table.name, f.source.name, f.metadata.blocks, id_bytes(f)) for f in files])
+    def outline(file: BoundFile) -> FileOutline:
+        rows = tuple(block.rows for block in file.metadata.blocks)
+        return FileOutline(file.table.name, file.source.name, rows, id_bytes(file))
+
+    return divide(list(map(outline, files)))
 
 
 def _rows_left_out(
@@ -284,7 +302,8 @@ def _rows_left_out(
             return True
         window = Window.of(file.table.settings)
         spans = spans_of(file)
-        return bool(spans) and not all((span := spans[at]) and span.is_inside(window) for at in rows.blocks)
+        blocks = rows.among(file.metadata.blocks)
+        return bool(spans) and not all((span := spans[at]) and span.is_inside(window) for at in blocks)
 
     windowed = [cut for ranges in divided if (cut := list(filter(may_be_cut, ranges)))]
     if not windowed:
@@ -308,7 +327,7 @@ def _rows_left_out(
 
 def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlier: Snapshot | None) -> str:
     """A table whose commits since the `earlier` snapshot changed nothing that is read keeps its version."""
-    facts: list[object] = [(file.name, file.size, file.checksum) for file in pinned]
+    facts: list[object] = []
     counts = Counter(file.table for file in files)
     all_versions = [table.versions for table in counts]
     if earlier and len(earlier.origins) == len(counts) and earlier.content == _content(files, pinned):
@@ -321,7 +340,20 @@ def _fingerprint(files: Sequence[BoundFile], pinned: Sequence[InputFile], earlie
     facts += sorted(
         {repr(each) for file in files if file.source.names for each in file.source.names.defaults}
     )
-    return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
+    return _hash_of_list(chain(_described(pinned), (json.dumps(each, sort_keys=True) for each in facts)))
+
+
+def _described(pinned: Sequence[InputFile]) -> Iterator[str]:
+    return (json.dumps((file.name, file.size, file.checksum)) for file in pinned)
+
+
+def _hash_of_list(items: Iterable[str], before: str = "", after: str = "") -> str:
+    """That of its text, which is never whole in memory."""
+    running = hashlib.sha256(f"{before}[".encode())
+    for index, item in enumerate(items):
+        running.update(f"{', ' * bool(index)}{item}".encode())
+    running.update(f"]{after}".encode())
+    return running.hexdigest()
 
 
 def _fingerprint_in_0_2(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
@@ -331,8 +363,7 @@ def _fingerprint_in_0_2(files: Sequence[BoundFile], pinned: Sequence[InputFile])
     settings = table.settings.model_dump(
         include={"columns", "defaults", "csv_ids", "csv_header", "csv_delimiter"}
     )
-    facts = [settings, [(file.name, file.size, file.checksum) for file in pinned]]
-    return hashlib.sha256(json.dumps(facts, sort_keys=True).encode()).hexdigest()
+    return _hash_of_list(_described(pinned), f"[{json.dumps(settings, sort_keys=True)}, ", "]")
 
 
 def _renamed_columns(files: Sequence[BoundFile]) -> list[tuple[str, str]]:
@@ -350,6 +381,7 @@ def _renamed_columns(files: Sequence[BoundFile]) -> list[tuple[str, str]]:
 
 def _content(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
     facts = []
+    one_of_each: Callable[[str], str] = cache(lambda text: text)
     for file, copy in zip(files, pinned, strict=True):
         settings = file.table.settings
         read = {
@@ -358,8 +390,10 @@ def _content(files: Sequence[BoundFile], pinned: Sequence[InputFile]) -> str:
         window = [settings.since, settings.until, settings.time_unit] if "time" in read else []
         left_out = [*map(str, window), *file.deleted.items()]
         left_out += [f"{settings.where} {tested}"] if (tested := file.tested) else []
-        facts.append(repr([copy.size, copy.checksum or copy.name, sorted(read.items()), *left_out]))
-    return hashlib.sha256(ascii(sorted(facts)).encode()).hexdigest()
+        reading = one_of_each(repr([sorted(read.items()), *left_out])[1:])
+        facts.append((f"[{copy.size}, {copy.checksum or copy.name!r}, ", reading))
+    facts.sort()
+    return _hash_of_list(ascii("".join(each)) for each in facts)
 
 
 def _widest(bounds: list[datetime | None], choose: Callable[[list[int]], int]) -> int | None:
@@ -374,7 +408,7 @@ def _written(files: Sequence[BoundFile]) -> int:
 
 def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange, erased: Pinned | None = None) -> Excerpt:
     metadata = file.metadata
-    start, stop = span_of(rows.blocks)
+    start, stop = span_of(blocks := rows.among(metadata.blocks))
     return Excerpt(
         table=file.table.name,
         declared=file.table.declared,
@@ -383,11 +417,11 @@ def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange, erased: Pinned 
         binding=file.binding,
         tested=file.tested,
         erased=erased,
-        blocks=rows.blocks,
-        deleted={at: file.deleted[at] for at in rows.blocks if at in file.deleted},
+        blocks=blocks,
+        deleted={at: file.deleted[at] for at in blocks if at in file.deleted},
         pages={
             column: max(page for page in pages if page.row <= rows.skip)
-            for column, pages in metadata.pages.get(min(rows.blocks), {}).items()
+            for column, pages in metadata.pages.get(min(blocks), {}).items()
         },
         skip=rows.skip,
         rows=rows.rows,

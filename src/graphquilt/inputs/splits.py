@@ -5,7 +5,7 @@ A file that comes or goes changes only the splits beside it, so most of tonight'
 """
 
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, pairwise, takewhile
 from typing import Any, NamedTuple
@@ -177,19 +177,25 @@ class FileOutline(NamedTuple):
 
     table: str
     name: str
-    blocks: Sequence[Block]
+    rows: Sequence[int]
+    """Of each block."""
     id_bytes: float = 0
     """In each row."""
 
 
-@dataclass
+@dataclass(slots=True)
 class RowRange:
     """What `divide` decides about an `Excerpt`."""
 
     file: int
-    blocks: dict[int, Block]
+    first_block: int
+    last_block: int
     skip: int
     rows: int
+
+    def among(self, blocks: Sequence[Block]) -> dict[int, Block]:
+        """Those of its file's blocks that have its rows."""
+        return {at: blocks[at] for at in range(self.first_block, self.last_block + 1) if blocks[at].rows}
 
 
 def split_rows(total_rows: int) -> int:
@@ -208,7 +214,7 @@ def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
     The list of files is cut between two tables, or else where two neighbours share the fewest folders, with
     ties broken by a hash of their names. Each part is cut likewise, until it is small or is one file.
     """
-    rows = [sum(block.rows for block in file.blocks) for file in files]
+    rows = [sum(file.rows) for file in files]
     usual = split_rows(sum(rows))
     targets = [max(min(usual, int(ID_BYTES_PER_SPLIT / max(file.id_bytes, 1))), 1) for file in files]
     loads = [0, *accumulate(count * usual // target for count, target in zip(rows, targets, strict=True))]
@@ -217,9 +223,11 @@ def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
     def cut(first: int, stop: int) -> Iterator[list[RowRange]]:
         is_small = loads[stop] - loads[first] <= 1.5 * usual and stop - first <= FILES_PER_SPLIT
         if is_small and files[first].table == files[stop - 1].table:
-            yield [RowRange(at, _filled(files[at]), 0, rows[at]) for at in range(first, stop) if rows[at]]
+            yield [
+                RowRange(at, 0, len(files[at].rows) - 1, 0, rows[at]) for at in range(first, stop) if rows[at]
+            ]
         elif stop - first == 1:
-            yield from ([each] for each in _divide_file(first, _filled(files[first]), targets[first]))
+            yield from ([each] for each in _divide_file(first, files[first].rows, targets[first]))
         else:
             places = range(first + 1, stop)
             lopsided = [min(loads[at] - loads[first], loads[stop] - loads[at]) < usual / 2 for at in places]
@@ -237,20 +245,16 @@ def _bond(before: FileOutline, after: FileOutline) -> tuple[int, int]:
     return shared, xxhash.xxh3_64_intdigest(after.name.partition("/")[2].encode())
 
 
-def _filled(file: FileOutline) -> dict[int, Block]:
-    return {index: block for index, block in enumerate(file.blocks) if block.rows}
-
-
-def _divide_file(file: int, blocks: dict[int, Block], target: int) -> list[RowRange]:
+def _divide_file(file: int, blocks: Iterable[int], target: int) -> list[RowRange]:
     """A block stays whole, or is cut into equal slices if it is too large for one split."""
     ranges: list[RowRange] = []
-    for index, block in blocks.items():
-        slices = max((block.rows + target // 2) // target, 1)
-        for start, stop in pairwise(block.rows * at // slices for at in range(slices + 1)):
+    for index, size in enumerate(blocks):
+        slices = max((size + target // 2) // target, 1 if size else 0)
+        for start, stop in pairwise(size * at // slices for at in range(slices + 1) if slices):
             rows = stop - start
             if ranges and ranges[-1].rows <= min(target - rows / 2, 1.5 * target - rows):
-                ranges[-1].blocks[index] = block
+                ranges[-1].last_block = index
                 ranges[-1].rows += rows
             else:
-                ranges.append(RowRange(file, {index: block}, skip=start, rows=rows))
+                ranges.append(RowRange(file, index, index, skip=start, rows=rows))
     return ranges

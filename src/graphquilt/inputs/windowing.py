@@ -89,11 +89,11 @@ def surveyed(file: BoundFile) -> BoundFile:
                 break
         else:
             survey = survey._replace(is_complete=True)
-    return file._replace(metadata=metadata.model_copy(update={"survey": survey}))
+    return file.with_metadata(survey=survey)
 
 
 def unsurveyed(file: BoundFile) -> BoundFile:
-    return file._replace(metadata=file.metadata.model_copy(update={"survey": Survey()}))
+    return file.with_metadata(survey=Survey())
 
 
 def _deciding_blocks(file: BoundFile) -> list[int]:
@@ -194,6 +194,8 @@ def within_window(file: BoundFile, *, keeps_undated: bool) -> BoundFile:
     may_go = survey.is_complete and not (keeps_undated and survey.untimed)
     if may_go and _deciding_blocks(file) and not _is_needed(file, survey):
         wanted = set()
+    if len(wanted) == len(spans):
+        return file
     blocks = tuple(block if at in wanted else NO_ROWS for at, block in enumerate(file.metadata.blocks))
     deleted = {at: rows for at, rows in file.deleted.items() if at in wanted}
-    return file._replace(metadata=file.metadata.model_copy(update={"blocks": blocks}), deleted=deleted)
+    return file.with_metadata(blocks=blocks)._replace(deleted=deleted)
