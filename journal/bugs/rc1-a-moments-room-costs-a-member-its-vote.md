@@ -1,4 +1,4 @@
-# rc1: a moment's room costs a member its vote (open)
+# rc1: a moment's room costs a member its vote
 
 **Who found it.** An outside test of the fixes to clusters.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The fix of qb4 measures the room when etcd is next started. And a member condemns its disk before it has a new copy.
 
-**Fix.** None was built. To keep the old copy's vote until the new one is whole changes the protocol of joining.
+**Fix.** An etcd that ends while there is room is just started again, as it would be after a power cut. Only a second such end within ten minutes is taken for damage. To keep the old copy's vote until the new one is whole would change the protocol of joining, and was not built.
 
-**Cost.** None.
+**Cost.** A damaged member is replaced one start later. A disk that twice in ten minutes has room within a second of such an end still costs the vote.
 
-**Test.** `test_a_member_keeps_its_vote_though_its_full_disk_has_room_for_a_moment`, an expected failure.
+**Test.** `test_a_member_keeps_its_vote_though_its_full_disk_has_room_for_a_moment`.

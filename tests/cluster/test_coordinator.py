@@ -243,9 +243,9 @@ def test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started(monk
     leader._fleet.blobs.reconnect = lambda: known_then.append(leader._repairer.store_starts["store-0"])
     monkeypatch.setattr(reports, "ask", Mock())
     monkeypatch.setattr(reports, "store_starts", lambda *_: {"store-0": "new"})
-    for _ in range(2):
-        Upkeep._note_store_starts(leader)
-    assert known_then == ["old"]
+    for _ in range(2):  # The repairs are then woken, and must find the news.
+        Upkeep._note_store_starts(leader, lambda: known_then.append(leader._repairer.store_starts["store-0"]))
+    assert known_then == ["old", "new"]
 
 
 def test_a_writer_counts_no_copy_on_a_store_that_was_taken_out_since_it_began(cli, cluster):

@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from typing import Final
 
 from prometheus_client import Gauge
@@ -59,7 +60,11 @@ class Upkeep:
 
     def start(self, jobs: Jobs) -> None:
         jobs.repeat(self._repairer.repair, REPAIR_SECONDS, share=0.5)
-        jobs.repeat(self._note_store_starts, REPAIR_SECONDS, share=0.1)
+        jobs.repeat(
+            partial(self._note_store_starts, partial(jobs.hasten, self._repairer.repair)),
+            REPAIR_SECONDS,
+            share=0.1,
+        )
         jobs.repeat(self._replace_stores_taken_out, REPAIR_SECONDS, share=0.2)
         jobs.repeat(self._review_losses, RECONCILE_SECONDS, share=0.1)
         jobs.repeat(self._scrub, SCRUB_SECONDS)
@@ -84,16 +89,19 @@ class Upkeep:
         named = {node.name for node in self._home.latest_cluster().having("store")}
         return set(self._fleet.blobs.nodes) - named
 
-    def _note_store_starts(self) -> None:
+    def _note_store_starts(self, on_news: Callable[[], None] = lambda: None) -> None:
+        """The repairs may be resting for as long as they have waited for that very store."""
         self._uses_former_stores = bool(self._stores_taken_out())
         described = self._home.latest_cluster().having("store")
         # If one has moved since we learnt of it, we would count the copies on its old machine.
         stores = [s for s in described if self._fleet.blobs.place_of(s.name) == (s.url(Port.STORE), s.zone)]
         starts = reports.store_starts(reports.ask(self._home, stores), stores, self._fleet.blobs.copies)
-        if starts.items() - self._repairer.store_starts.items():
+        if news := starts.items() - self._repairer.store_starts.items():
             self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
             self._fleet.note_stores()
         self._repairer.store_starts = self._repairer.store_starts | starts
+        if news:
+            on_news()
 
     def _replace_stores_taken_out(self) -> None:
         """We use them until we are restarted, but readers do not. So make the copies that a reader lacks."""

@@ -1,6 +1,7 @@
 """Runs a node's etcd member once: decides how it may start, starts it, and watches it until it ends."""
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -36,6 +37,8 @@ _TIMEOUT_SECONDS = 2.0
 _POLL_SECONDS = 0.1
 _CHECKUP_SECONDS = 5
 _RESTING_SECONDS = 60
+_SECOND_CRASH_SECONDS = 600
+"""Damage ends etcd again, and a disk that was full for a moment does not."""
 
 _RESTORING = f"{RESTORE} to finish"
 _ROOM = "room: its data fills the quota, so raise catalog_quota_mib"
@@ -53,6 +56,7 @@ class Member:
         self._me = Admin(self._http, node)
         self._answers: Answers | None = None
         self._process: Process | None = None
+        self._crashed_at = -math.inf
         self._etcd_url = ""
         self._turn = threading.Lock()
         """It is held by whoever uses the disk."""
@@ -120,6 +124,9 @@ class Member:
         if has_crashed and self.disk.slot() and not self.disk.has_room_for_a_copy():
             log.warning("this member's etcd has ended, and its disk is too full for a new copy")
             has_crashed = False
+        elif has_crashed:
+            earlier, self._crashed_at = self._crashed_at, time.monotonic()
+            has_crashed = self._crashed_at - earlier < _SECOND_CRASH_SECONDS
         while not self._is_halted():
             evidence = Evidence(self._home, self._node, self.disk)
             if objection := evidence.objection_to_its_host() or self._awaited_volume():
