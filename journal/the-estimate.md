@@ -116,3 +116,41 @@ at 1 Gbit/s. The fleet's 5.3 µs was fitted, and is a compromise: that night alo
 No row is a prediction. The warnings now begin beyond 60 machines and 4 B edges, because the full size has not run on this version.
 
 The older rows have since [come back, with rows for one machine](bugs/e1-plan-on-one-machine.md).
+
+## Fitted to version 0.6
+
+The old constant priced 192 machines at a sixth of their time, and its disk assumed integer ids. The older rows are in a831d925's `benchmarks/runs.csv`. `plan` now fits three rates to `MEASURED` whenever it is called, for the fresh night and for the continued one:
+
+| For each core | Fresh, s | Continued, s |
+|---|---|---|
+| A million edges to compute | 12.7 | 6.4 |
+| As many to move, on a fleet | 1.8 | 3.9 |
+| A pair of a partition and a machine, which make requests in every exchange | 0.51 | 0.42 |
+
+The links' time is added by arithmetic, for 650 and 275 bytes an edge. No run here had a capped link.
+
+| Edges | Fleet | Fresh, s: measured; fitted; fitted without this row | Continued |
+|---|---|---|---|
+| 88 M | 1 × 32 cores | 40; 40; 25 | 23; 23; 19 |
+| 645 M | 8 × 2 | 761; 695; 640 | It stalled |
+| 665 M | 12 × 2 | 463; 499; 544 | 358; 358; 255 |
+| 1.3 B | 192 × 1 | 369; 367; nonsense | 293; 293; 676 |
+
+**That is a fit, and no test of it.** Three continued nights settle three rates exactly, and the cost of a pair rests on one run. Older versions' fresh nights on machines of four cores took about 0.6 of what it gives, so it warns beyond two.
+
+| The target's fleets, for 40 B edges at 1 Gbit/s | Target | A continued night | A fresh one | Disk on each |
+|---|---|---|---|---|
+| 600 × 8 cores | 2 minutes | 11 | 17 | 63 GB |
+| 50 × 4 | 20 minutes | 78 | 135 | 756 GB |
+
+**Disk** is counted as if nothing gave way, and for a lake with UUIDs unless `--input-bytes` says otherwise.
+
+| Bytes an edge | Took | `plan` |
+|---|---|---|
+| 192 machines, UUIDs, two runs | About 700 | 816 |
+| 4 processes with room to spare, integer ids, `keep_runs = 1` | 542 | 558 |
+| ... with `low_disk` | 443 | 458 |
+| 12 machines with 438 free, likewise without `low_disk` | 368, so something gave way | 558 |
+| 8 machines with 306 free | It stalled | 558 |
+
+Our first constants came from a count of the outputs' sizes, and gave 524 and 404 for the second and third rows. They were raised to cover them. **Memory** now includes 1.5 GiB for the node itself, since real machines took that much beyond their tasks.

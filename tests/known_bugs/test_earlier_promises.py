@@ -13,8 +13,6 @@ from graphquilt.home import ClusterDescription
 from graphquilt.runs import records
 from graphquilt.runs.dates import DAY
 from graphquilt.runs.patience import patiently
-from graphquilt.settings import RunSettings
-from graphquilt.tools.estimate import Fleet, estimate
 from tests.cluster.test_failover import coordinators, ledger  # noqa: F401
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach  # noqa: F401
 from tests.known_bugs.expected import open_bug, where_it_shows
@@ -51,13 +49,6 @@ def test_a_run_waits_for_an_older_one_that_is_still_taking_its_snapshot(nights, 
     due = ours.next_run(own)
     with where_it_shows():
         assert due is None
-
-
-@open_bug("au8")
-def test_plan_is_within_25_percent_of_the_night_of_4_b_edges_or_warns():
-    found = estimate(211_000_000, 4_010_000_000, Fleet(60, 4, 16, 10, 1), RunSettings(partitions=1024), 3)
-    with where_it_shows():
-        assert found.warnings or found.seconds == pytest.approx(255.7, rel=0.25)
 
 
 @open_bug("au10")

@@ -81,11 +81,15 @@ def plan(
     gbit: Annotated[float, Option(min=0.001, help="Each machine's link, in Gbit/s.")] = 1,
     slowness: Annotated[float, Option(min=0.1, help="CPU time against that of the measured fleets.")] = 1,
     partitions: Annotated[int | None, Option(help="By default, chosen from the graph's size.")] = None,
+    input_bytes: Annotated[
+        float | None,
+        Option(min=0, help="For each edge: 53 with UUIDs (the default), 10 with integers, 0 in a bucket."),
+    ] = None,
     home: OptionalHome = None,
     as_json: JsonOption = False,
 ) -> None:
     """Estimate a night's time, memory and disk."""
-    from graphquilt.tools.estimate import EDGES_PER_NODE, Fleet, estimate
+    from graphquilt.tools.estimate import EDGES_PER_NODE, INPUT_BYTES, Fleet, estimate
 
     if (graph is None) == (edges is None):
         raise UsageError("give either a graph or --edges")
@@ -99,6 +103,7 @@ def plan(
         fleet=Fleet(machines, cores, memory_gib, gbit, slowness, copies),
         settings=config.run_settings({} if partitions is None else {"partitions": partitions}),
         kept_runs=config.keep_runs,
+        input_bytes=INPUT_BYTES if input_bytes is None else input_bytes,
     )
     if not (nodes or listed_nodes):
         found.warnings.append("the number of nodes is a guess: give it with --nodes")
@@ -108,7 +113,7 @@ def plan(
     echo(f"{node_count:,} nodes, {edge_count:,} edges, {found.partitions:,} partition(s)")
     fresh, continued = (timedelta(seconds=math.ceil(s)) for s in (found.seconds, found.continued_seconds))
     echo(f"A fresh night would take about {fresh}, and a continued one {continued}.")
-    memory = math.ceil(found.memory_gib)
+    memory = math.ceil(found.machine_memory_gib)
     disk = math.ceil(found.disk_gb)
     echo(f"Each machine would need up to {memory:,} GiB of memory and {disk:,} GB of disk.")
     echo(f"An export would write up to {math.ceil(found.export_gb):,} GB.")
