@@ -186,6 +186,42 @@ def test_a_small_erasure_excuses_no_lost_day(shop):
         shop.nights("b")
 
 
+def test_a_large_erasure_excuses_no_day_that_is_lost_on_the_same_night(shop):
+    shop.nights("a")
+    for part in np.array_split([f"s{each}" for each in range(720)], 3):
+        shop.erase(part.tolist())
+    shop.remove("date=2027-01-08/a")
+    with pytest.raises(HeldError, match="of 2027-01-08"):
+        shop.nights("b")
+
+
+@pytest.mark.parametrize("shoppers", [2_000, 40_000])
+@pytest.mark.parametrize("has_times", [False, True])
+def test_an_erased_hub_excuses_the_shoppers_that_had_nothing_else_and_no_others(shop, shoppers, has_times):
+    """All have the hub, and a third have nothing else. The larger graph is sampled."""
+    draw = np.random.default_rng(0)
+    regulars = np.arange(shoppers // 3, shoppers).repeat(4)
+    products = regulars % MARKETS + MARKETS * draw.integers(1, 20, len(regulars))
+    rows = pd.concat(
+        [purchases(regulars, products, 0), purchases(np.arange(shoppers), np.zeros(shoppers, int), 0)]
+    )
+    rows = rows if has_times else rows.drop(columns="time")
+
+    def night(run_id: str, rows: pd.DataFrame) -> None:
+        rows.to_parquet(file := shop.folder / f"{run_id}.parquet")
+        graphquilt.embed(file, shop.home, run_id=run_id, **QUIETLY).close()
+
+    shop.ask("[checks]\nmax_drift = 2\nmax_recall_loss = 1\n")
+    night("a", rows)
+    shop.erase([0], "product")
+    few = [f"s{each}" for each in range(shoppers * 2 // 3, shoppers)]
+    with pytest.raises(HeldError, match="type 'shopper'"):
+        night(
+            "merged", rows.assign(src=rows.src.where(~rows.src.isin(few), "s" + rows.dst.astype(str) + "x"))
+        )
+    night("sound", rows)
+
+
 def test_one_whose_rows_have_expired_still_makes_a_night_forget(shop):
     shop.ask("[run]\nforget_days = 0\n")
     shop.nights("a")

@@ -42,8 +42,6 @@ class LostRows(Frozen):
     gone: int
     least_share: float
     """The lowest rate of loss that could cost so many by chance."""
-    rows: float = 0
-    """About how many rows the pairs that are gone stand for."""
 
 
 class LostDay(Frozen):
@@ -55,8 +53,6 @@ class LostDay(Frozen):
     share: float
     count: int
     """Of rows, or of sampled pairs."""
-    rows: float = 0
-    """About how many rows that is."""
 
 
 class RepeatedDay(Frozen):
@@ -103,6 +99,14 @@ class CommonDays(Frozen):
     """How many nodes each of those shares rests on."""
     sampled_share: float = 0
     """Of the distinct rows. Versions up to 0.4 recorded neither."""
+
+
+class ErasedNodes(Frozen):
+    """Those of one type that would have had rows of a relation, but for the newest erasures."""
+
+    nodes: int
+    weight: int
+    """As in `Survivors`."""
 
 
 class Overlap(Frozen):

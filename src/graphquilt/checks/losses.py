@@ -211,11 +211,7 @@ class Losses:
 
     def _lost_day(self, place: int, share: float, count: int) -> LostDay:
         return LostDay(
-            table=self._feed.title,
-            day=self._heads.days[place],
-            share=round(share, 4),
-            count=count,
-            rows=round(share * self._heads.rows[place]),
+            table=self._feed.title, day=self._heads.days[place], share=round(share, 4), count=count
         )
 
     def _are_erased(self, keys: Counts) -> Mask:
@@ -245,10 +241,7 @@ class Losses:
             some = slice(FEWEST_NEWEST << doublings)
             gone = is_gone[some]
             if share := max(_least_share(one[some], other[some], gone) for one, other in (ends, erasable)):
-                lost = round(self._before.pairs.weights[places[some][gone]].sum())
-                yield LostRows(
-                    table=self._feed.title, newest=len(gone), gone=gone.sum(), least_share=share, rows=lost
-                )
+                yield LostRows(table=self._feed.title, newest=len(gone), gone=gone.sum(), least_share=share)
 
 
 def _are_rounded(then: I64, now: I64) -> bool:

@@ -11,6 +11,7 @@ import numpy as np
 
 from graphquilt.checks.counts import (
     EVENTS,
+    EVERY_KEY,
     HEAD,
     NO_DAY,
     PAIRS,
@@ -27,6 +28,7 @@ from graphquilt.checks.findings import (
     FEWEST_NODES,
     CommonDays,
     DoubledDay,
+    ErasedNodes,
     Log,
     LostDay,
     LostRows,
@@ -44,8 +46,6 @@ _MOST_TYPES: Final = 8
 _RECENT_DAYS: Final = 28
 _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
-_SAMPLED_PER_ERASED: Final = 2
-"""A sample may make the loss of erased rows look so much larger."""
 _FEWEST_ROWS: Final = 10
 """Of the days that have lost over half, one that has lost more rows than this comes first."""
 _FEWEST_PAIRS: Final = 20
@@ -115,23 +115,22 @@ class Comparison(NamedTuple):
 
 
 def compare(
-    tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str, erased: int
+    tonight: Night, before: Night, all_feeds: Sequence[Feed], name: str, erased: Counts
 ) -> Comparison | None:
     """A row that was believed may be a stray tonight. It is still there, so all of tonight's are searched.
 
-    A loss that the newly `erased` rows could explain is set aside first, so that it hides no other.
+    So are the newly `erased` rows, as if they were tonight's. So they explain their own loss, and no other.
     """
-
-    def is_unexplained(loss: LostRows | LostDay) -> bool:
-        return not 0 < loss.rows <= _SAMPLED_PER_ERASED * erased
-
+    lake = tonight
+    if len(erased.keys):
+        lake = Night(tonight.scope, Counts.concatenated([tonight.counts, erased]).merged())
     before = before.believed()
     if not (feeds := before.feeds_among(all_feeds, before=True)):
         return None
     believed = tonight.believed()
     relation = Relation(
         before.samples(),
-        tonight.samples(),
+        lake.samples(),
         tonight.scope.seconds_since(before.scope),
         tonight.scope.end // DAY,
     )
@@ -152,15 +151,15 @@ def compare(
             for each in (before.scope.fronts, before.scope.moves)
         )
         is_soon = 0 < stated - moved < DAY // 2
-        losses = Losses(feed, then, tonight.samples(feed.tables), relation, front, is_soon=is_soon)
+        losses = Losses(feed, then, lake.samples(feed.tables), relation, front, is_soon=is_soon)
         if losses.front:
             fronts |= dict.fromkeys(feed.tables, losses.front)
             moves |= dict.fromkeys(feed.tables, stated if losses.front > front else moved)
         is_its = np.isin(before.counts.tables, feed.tables_before)
         is_expired[is_its] = losses.have_expired(before.counts.where(is_its))
-        newest += filter(is_unexplained, losses.lost_newest())
-        emptied += filter(is_unexplained, losses.emptied_days())
-        changed += filter(is_unexplained, losses.changed_days())
+        newest += losses.lost_newest()
+        emptied += losses.emptied_days()
+        changed += losses.changed_days()
         repeated += repeated_days(feed.title, then.pairs, now.pairs)
         doubled += doubled_days(feed.title, then.rows, now.rows)
         if losses.is_retimed():
@@ -260,6 +259,20 @@ def _expired_nodes(counts: Counts, is_expired: Mask, kind: str) -> tuple[int, in
     is_its &= (counts.keys != HEAD) & (counts.keys <= counts.limits[is_its].min())
     sampled = count_distinct(counts.keys[is_its])
     return sampled - count_distinct(counts.keys[is_its & ~is_expired]), sampled
+
+
+def erased_nodes(read: Counts, erased: Counts, kind: str, heaviest: int) -> ErasedNodes:
+    """Of one relation. It is exact if every node is sampled, and else the most that chance allows."""
+    read, erased = (each.where(each.kinds == hash_of(kind)) for each in (read, erased))
+    if not len(erased.keys):
+        return ErasedNodes(nodes=0, weight=0)
+    limit = min(read.limits.min(initial=EVERY_KEY), erased.limits.min())
+    gone = erased.where((erased.keys != HEAD) & (erased.keys <= limit) & ~np.isin(erased.keys, read.keys))
+    rows = np.bincount(np.unique(gone.keys, return_inverse=True)[1], gone.rows)
+    rate = limit / EVERY_KEY
+    unseen = _STANDARD_ERRORS * np.sqrt((len(rows) + _STANDARD_ERRORS**2) * (1 - rate))
+    weight = rows.clip(max=heaviest).sum() + heaviest * unseen
+    return ErasedNodes(nodes=round((len(rows) + unseen) / rate), weight=round(weight / rate))
 
 
 def beyond_hubs(degrees: I64 | F64, edges: int) -> int:

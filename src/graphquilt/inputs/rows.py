@@ -61,6 +61,8 @@ class CheckedRows(NamedTuple):
     """Of the excerpt's rows, within the window or not."""
     malformed: Sequence[text.Malformed]
     """The lines that were skipped for their number of fields."""
+    erased: dict[InputColumn, pa.Array]
+    """Like `columns`, the rows that were left out for nodes erased since the last run."""
 
 
 def read_split(
@@ -129,17 +131,20 @@ def checked_rows(
     for column, field in excerpt.binding.items():
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
+    gone = {}
     if erased and (are_erased := _touching(erased, columns, excerpt)).any():
         if counted:
-            gone = {name: each.filter(are_erased) for name, each in columns.items()}
-            relations = gone.get("relation", pa.repeat("", int(are_erased.sum())))
-            counts = relations.filter(_touching(counted, gone, excerpt)).value_counts().to_pylist()
+            gone = _where(columns, are_erased)
+            gone = _where(gone, _touching(counted, gone, excerpt))
+            relations = gone.get("relation", pa.repeat("", len(next(iter(gone.values())))))
+            counts = relations.value_counts().to_pylist()
             tally = tally.model_copy(update={"erased": {each["values"]: each["counts"] for each in counts}})
-        columns = {
-            name: values.finished(pa.chunked_array([each.filter(~are_erased)]))
-            for name, each in columns.items()
-        }
-    return CheckedRows(excerpt, columns, tally, times, malformed)
+        columns = _where(columns, ~are_erased)
+    return CheckedRows(excerpt, columns, tally, times, malformed, gone)
+
+
+def _where(columns: dict[InputColumn, pa.Array], chosen: NDArray[np.bool_]) -> dict[InputColumn, pa.Array]:
+    return {name: values.finished(pa.chunked_array([each.filter(chosen)])) for name, each in columns.items()}
 
 
 def _touching(erased: Erased, columns: dict[InputColumn, pa.Array], excerpt: Excerpt) -> NDArray[np.bool_]:

@@ -82,6 +82,10 @@ class Snapshot(Frozen):
     erased_list: BlobRef | None = None
     """These three are its excerpts' `Pinned`."""
 
+    @property
+    def has_new_erasures(self) -> bool:
+        return self.erased != self.erased_before
+
 
 class Declared(Frozen):
     """What a table's description tells the checks, and the tasks that read it."""

@@ -8,7 +8,7 @@ from typing import NamedTuple, Self, TypeVar
 from pydantic import AliasChoices, Field
 from pydantic_core import to_json
 
-from graphquilt.checks.findings import Log, Overlap
+from graphquilt.checks.findings import ErasedNodes, Log, Overlap
 from graphquilt.dataflow.tasks import Facts
 from graphquilt.inputs.rows import Tally
 from graphquilt.settings import Frozen
@@ -207,6 +207,8 @@ class Census(Facts):
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)
     renamed: dict[str, dict[str, Renamed]] = Field(default_factory=dict)
     """Both are for each of the largest relations, and by type."""
+    erased: dict[str, dict[str, ErasedNodes]] = Field(default_factory=dict, exclude_if=lambda each: not each)
+    """Likewise, by their `short_name`s."""
     has_churned: bool = False
     """Whether too much was new to keep the cut. The next night then cuts anew at once, with no replan."""
     has_lost_rows: bool = False

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Final, Self
 
-from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays, reasons
+from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays, ErasedNodes, reasons
 from graphquilt.pipeline.facts import (
     Census,
     Holdout,
@@ -83,14 +83,26 @@ def _common_days(tonight: Census, relation: str) -> CommonDays | None:
 
 
 def _expired(tonight: Census, relation: str, kind: str, nodes: int) -> float:
-    """Of the relation's `nodes` of that type, the most that can have had only expired or erased rows."""
-    common, erased = _common_days(tonight, relation), _erased(tonight, relation)
+    """Of the relation's `nodes` of that type, the most that can have had only expired rows."""
+    common = _common_days(tonight, relation)
     if not common or not (share := common.expired_nodes.get(short_name(kind))):
-        return min(erased, nodes)
+        return 0
     sampled = common.sampled_nodes.get(short_name(kind), nodes)
     if sampled < nodes:
         share += _STANDARD_ERRORS * math.sqrt(share * (1 - share) * (1 / sampled - 1 / nodes))
-    return min(share * nodes + erased, nodes)
+    return min(share, 1) * nodes
+
+
+def _erased_nodes(tonight: Census, relation: str, kind: str) -> ErasedNodes:
+    """There are no more than erased rows. That is all that we know of a type that has gone altogether."""
+    rows = _erased(tonight, relation)
+    found = tonight.erased.get(short_name(relation), {}).get(short_name(kind))
+    most = ErasedNodes(nodes=rows, weight=rows)
+    return ErasedNodes(nodes=min(found.nodes, rows), weight=min(found.weight, rows)) if found else most
+
+
+def _excused(tonight: Census, relation: str, kind: str, nodes: int) -> float:
+    return min(_expired(tonight, relation, kind, nodes) + _erased_nodes(tonight, relation, kind).nodes, nodes)
 
 
 def _erased(tonight: Census, relation: str) -> int:
@@ -101,14 +113,14 @@ def _erased(tonight: Census, relation: str) -> int:
 def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
     for kind, count in before.nodes.items():
         expired = sum(
-            _expired(tonight, name, kind, each.get(kind, 0)) for name, each in before.connected.items()
+            _excused(tonight, name, kind, each.get(kind, 0)) for name, each in before.connected.items()
         )
         what, expired = f"nodes of type {_quoted(kind)}", expired + _erased(tonight, "")
         yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0), expired=expired)
     for relation, by_type in tonight.connected.items():
         for kind, count in before.connected.get(relation, {}).items():
             what = f"nodes of type {_quoted(kind)} with edges of relation {_quoted(relation)}"
-            expired = _expired(tonight, relation, kind, count)
+            expired = _excused(tonight, relation, kind, count)
             yield from _shrinkage(what, limits, before=count, after=by_type.get(kind, 0), expired=expired)
 
 
@@ -258,6 +270,7 @@ def _lost_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Itera
         allowed = limits.max_shrink if declared is None else declared
         for kind, survivors in by_type.items():
             staying = 1 - _expired(tonight, relation, kind, survivors.nodes_before) / survivors.nodes_before
+            staying -= _erased_nodes(tonight, relation, kind).weight / survivors.weight_before
             least = (1 - allowed) * staying
             is_noise = (
                 survivors.weight

@@ -252,7 +252,7 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
         unrelated = None
     ours = replace(_figures(ledger, run), unrelated=unrelated)
     snapshot = run.spec.snapshot
-    has_new_erasures = other.spec.snapshot.erased == snapshot.erased_before != snapshot.erased
+    has_new_erasures = snapshot.has_new_erasures and other.spec.snapshot.erased == snapshot.erased_before
     if ours.census and not has_new_erasures:  # The cache has kept an earlier night's counts.
         tables = [each.model_copy(update={"erased": {}}) for each in ours.census.tables]
         ours = replace(ours, census=ours.census.model_copy(update={"tables": tables}))

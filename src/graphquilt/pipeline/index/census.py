@@ -8,7 +8,7 @@ from graphquilt.pipeline.facts import Census, largest_that_fit, short_name
 from graphquilt.pipeline.history import last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.approval import Approved, has_churned, plan_to_forget
-from graphquilt.pipeline.index.dated import Findings
+from graphquilt.pipeline.index.dated import Excused, Findings
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares, count_distinct
 from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen
 from graphquilt.pipeline.index.labels import Labels
@@ -24,6 +24,7 @@ def census(
     tonight: Sample,
     last_night: Imprints,
     dated: Findings | None,
+    excused: Excused | None,
     new_rows: NewRows | None,
     their_ends: KnownEnds | None,
     new_edges: Sequence[Fingerprints],
@@ -57,6 +58,7 @@ def census(
         checksum=labels.checksum,
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),
+        erased=excused.nodes if excused else {},
         has_churned=task.spec.previous is not None and has_churned(labels, counts),
         has_lost_rows=has_lost_rows,
         may_be_another_graph=task.spec.forgets and not counts.changes.show_the_same_graph(last_run(task)),

@@ -9,8 +9,8 @@ import numpy as np
 
 from graphquilt.checks.counts import HEAD, NO_DAY, PAIRS, Counts, hash_of
 from graphquilt.checks.feeds import Scope, feeds_of
-from graphquilt.checks.findings import Log, Overlap
-from graphquilt.checks.overlap import Night, compare, log_of, new_rows
+from graphquilt.checks.findings import ErasedNodes, Log, Overlap
+from graphquilt.checks.overlap import Night, compare, erased_nodes, log_of, new_rows
 from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
 from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
@@ -18,7 +18,7 @@ from graphquilt.kernels.grouping import distinct, take
 from graphquilt.method.expiry import Expiry
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
-from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.history import SEVERAL_EDGES, last_run
 from graphquilt.pipeline.index.foresight import NewRows
 from graphquilt.pipeline.index.kept import Stock
 from graphquilt.pipeline.index.labels import Labels
@@ -48,21 +48,54 @@ class Findings(Frozen):
 class Merged(Outputs):
     by_split: Cached[SplitCounts]
     by_table: Counts
-    """The origin of any one of a table's splits stands for it."""
+    """The origin of any one of a table's splits stands for it, and its complement for the erased rows."""
 
 
 @step("index", per="shard")
 def merge_days(task: Task, new: Shuffle[SplitCounts], stock: Stock | None) -> Merged:
     """Merge the counts of the shard's days. If each split mixes many days, no one task could hold all."""
-    by_split = new.rows
+    by_split, erased = new.rows, new.rows.where(new.rows.tables < 0)
+    if len(erased.tables):
+        by_split = by_split.where(by_split.tables >= 0)
     if stock:
         kept = read_columns(task.blobs, SplitCounts, [cache.left_for(task, "merge_days.by_split")])
         by_split = SplitCounts.concatenated(
             [kept.where(take(np.array(stock.is_live), kept.tables)), by_split]
         )
-    firsts, tables = distinct(by_split.table_names)
-    by_table = replace(Counts.concatenated([by_split]), tables=take(by_split.tables[firsts], tables))
-    return Merged(by_split, by_table.of_a_shard(layout(task.spec).shards))
+
+    def by_table(counts: SplitCounts) -> Counts:
+        firsts, tables = distinct(counts.table_names)
+        merged = replace(Counts.concatenated([counts]), tables=take(counts.tables[firsts], tables))
+        return merged.of_a_shard(layout(task.spec).shards)
+
+    return Merged(by_split, Counts.concatenated([by_table(by_split), by_table(erased)]))
+
+
+def _read_and_erased(merged: Counts, labels: Labels) -> tuple[Counts, Counts]:
+    read, erased = merged.where(merged.tables >= 0), merged.where(merged.tables < 0)
+    return (
+        replace(read, tables=labels.tables_of(read.tables)).of_a_night(),
+        replace(erased, tables=labels.tables_of(~erased.tables)).of_a_night(),
+    )
+
+
+class Excused(Frozen):
+    nodes: dict[str, dict[str, ErasedNodes]]
+    """As in the `Census`."""
+
+
+@step("index", per="run")
+def count_erased(task: Task, labels: Labels, merged: Counts) -> Excused:
+    """Count the nodes of each relation that had only such rows as `erase` has newly left out."""
+    read, erased = _read_and_erased(merged, labels)
+    sizes = sum((Counter(table.erased) for table in labels.tables), Counter[str]())
+    found = {
+        short_name(name): {
+            short_name(kind): erased_nodes(ours, theirs, kind, SEVERAL_EDGES) for kind in labels.types
+        }
+        for name, ours, theirs in ((name, read.of_relation(name), erased.of_relation(name)) for name in sizes)
+    }
+    return Excused(nodes=largest_that_fit(found, with_short_names(sizes)))
 
 
 class Compared(Outputs):
@@ -74,9 +107,8 @@ class Compared(Outputs):
 @step("index", per="run")
 def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
     """Find what has become of the last run's dated rows, and keep tonight's counts for the next."""
-    tonight = Night(
-        _scope(task, labels), replace(merged, tables=labels.tables_of(merged.tables)).of_a_night()
-    )
+    read, erased = _read_and_erased(merged, labels)
+    tonight = Night(_scope(task, labels), read)
     last = _last_night(task)
     feeds = feeds_of(tonight.scope, (last or tonight).scope)
     logs, overlaps, fronts, moves, new_ends = {}, {}, {}, {}, [NewRows.empty()]
@@ -85,8 +117,7 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
         ours, theirs = tonight.of_relation(name), last.of_relation(name) if last else None
         if log := log_of(ours, theirs, feeds):
             logs[short_name(name)] = log
-        erased = sum(table.erased.get(name, 0) for table in labels.tables)
-        if theirs and (found := compare(ours, theirs, feeds, name, erased)):
+        if theirs and (found := compare(ours, theirs, feeds, name, erased.of_relation(name))):
             overlaps[short_name(name)] = _with_short_types(found.overlap)
             if found.fronts:
                 fronts[name], moves[name] = found.fronts, found.moves

@@ -14,7 +14,7 @@ from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
-from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Split, listed_split
+from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Snapshot, Split, listed_split
 from graphquilt.kernels.columns import I32, I64, Columns, Width, schema
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
@@ -69,6 +69,8 @@ class SplitEdges(Columns):
 
 
 class SplitCounts(Counts):
+    """The rows that were newly erased are counted apart, under the complement of their split's origin."""
+
     table_names: I64
     """Their `hash_of`."""
 
@@ -87,7 +89,8 @@ def parse(task: Task) -> Parsed:
     index, origin = matching(task).new[task.index]
     listed = listed_split(task.blobs, task.spec.snapshot, index)
     reserve = Reserve.of(task)
-    facts, keys, hashes, edges, ends, types = _read(task, listed, origin)
+    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
+    facts, keys, hashes, edges, ends, _ = read = _read(task, listed, origin, split)
     names, shards = list(facts.relations), layout(task.spec).shards
     tickets = tickets_of(*ends)
     sampled_times = edges.times[(tickets < reserve.sampled)[: len(edges.times)]]
@@ -98,8 +101,15 @@ def parse(task: Task) -> Parsed:
     )
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
     edges = replace(edges, tickets=lasting(tickets, task.spec, reserve), fingerprints=fingerprints)
-    counts = count(
-        _to_count(facts, edges, ends, types), origin, task.spec.snapshot.splits, listed.of_its_table
+    counted = {origin: read}
+    if erased := [rows._replace(columns=rows.erased) for rows in split if "relation" in rows.erased]:
+        counted[~origin] = _read(task, listed, origin, erased)
+    snapshot = task.spec.snapshot
+    counts = Counts.concatenated(
+        [
+            count(_to_count(each, snapshot), table, snapshot.splits, listed.of_its_table)
+            for table, each in counted.items()
+        ]
     )
     counts = SplitCounts(**vars(counts), table_names=np.full_like(counts.keys, hash_of(facts.tally.table)))
     by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
@@ -121,18 +131,20 @@ def _as_arcs(edges: SplitEdges, nodes: int) -> ArcsByTail:
     )
 
 
-def _to_count(facts: SplitFacts, edges: SplitEdges, ends: I64, types: I32) -> Iterator[Edges]:
-    """There are none if the graph has no times. Those of a state count as if they had none."""
+def _to_count(read: "_Read", snapshot: Snapshot) -> Iterator[Edges]:
+    """Without times, only the night after an erasure has any. Those of a state count as if they had none."""
+    facts, _, _, edges, ends, types = read
     names = [use.name for use in facts.types]
-    for block in blocks_of(len(edges.times)):
-        times = edges.times[block]
+    is_dated = snapshot.has_times and not facts.tally.declared.is_state
+    for block in blocks_of(len(edges.relations) * (snapshot.has_times or snapshot.has_new_erasures)):
+        times = edges.times[block] if is_dated else np.full(len(edges.relations[block]), UNDATED)
         yield Edges(
             relations=hashes_of(list(facts.relations), edges.relations[block]),
             sources=ends[0, block],
             targets=ends[1, block],
             source_types=hashes_of(names, types[0, block]),
             target_types=hashes_of(names, types[1, block]),
-            times=np.full_like(times, UNDATED) if facts.tally.declared.is_state else times,
+            times=times,
             rows=np.ones_like(times),
         )
 
@@ -148,8 +160,7 @@ class _Read(NamedTuple):
     """The hashes of the edges' sources, above those of their targets, and likewise their types."""
 
 
-def _read(task: Task, listed: Split, origin: int) -> _Read:
-    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
+def _read(task: Task, listed: Split, origin: int, split: list[CheckedRows]) -> _Read:
     identity = listed.identity
     [tally] = by_table(rows.tally for rows in split)
     types = reconcile(_type_uses(split))

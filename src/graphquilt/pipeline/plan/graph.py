@@ -20,7 +20,7 @@ from graphquilt.pipeline.held import keeps_holders
 from graphquilt.pipeline.index.approval import approve
 from graphquilt.pipeline.index.census import census
 from graphquilt.pipeline.index.collect import Collected, collect_by_shard, forward
-from graphquilt.pipeline.index.dated import Compared, compare_days, merge_days
+from graphquilt.pipeline.index.dated import Compared, compare_days, count_erased, merge_days
 from graphquilt.pipeline.index.kept import survey_kept, take_stock
 from graphquilt.pipeline.index.labels import Labels, Listed, list_labels
 from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, number
@@ -123,10 +123,12 @@ def _index(
     renumbered = numbered.renumbered if kept else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
     forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
-    compared = None
-    if spec.snapshot.has_times:
-        merged = merge_days(new=parsed.counts, stock=stock)
-        compared = compare_days(labels=labels, merged=joined(merged.by_table))
+    compared = excused = None
+    has_times, has_new_erasures = spec.snapshot.has_times, spec.snapshot.has_new_erasures
+    if has_times or has_new_erasures:
+        merged = joined(merge_days(new=parsed.counts, stock=stock if has_times else None).by_table)
+        compared = compare_days(labels=labels, merged=merged) if has_times else None
+        excused = count_erased(labels=labels, merged=merged) if has_new_erasures else None
     new_rows = compared.new_rows if compared and spec.follows else None
     approved = approve(labels=labels, counts=total(numbered.counts))
     held = (kept_cut.collect if spec.keeps_cut else collect_by_shard)(
@@ -147,6 +149,7 @@ def _index(
         tonight=joined(numbered.imprints),
         last_night=joined(numbered.last_imprints),
         dated=compared.findings if compared else None,
+        excused=excused,
         new_rows=new_rows,
         their_ends=joined(recalled.ends) if new_rows else None,
         new_edges=every(routed.fingerprints),
