@@ -14,3 +14,7 @@ We found no way for a put to be confirmed on one store, or for a kept blob to be
 
 **The rule.** A missing copy counts only if two looks miss it, and the blob is still kept after each. A corrupt copy counts at once. A sound home pays nothing. The fault test is unchanged.
 If a put really was confirmed on one store, the test can still show it, unless the leader repairs it between the two looks. It repairs every 3 s.
+
+**Two looks were not enough.** A put that is slower than both, or a writer that is killed between its copies, still showed. That is now reproduced with no timing: a running run has a blob on one store, and the stores also have its completion, or any unexplained work.
+Waiting for the leader's repair would have been one more race, and `verify` may lack the right to repair. So it now asks first whether anything confirmed the blob: a receipt, a manifest that names it, or for a manifest its completion.
+Only then can a missing copy count. The blobs of a run that the catalog has never heard of all count, since a lost catalog may have confirmed them. An upload's confirmation had the same window, being written after its commit.

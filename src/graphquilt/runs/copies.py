@@ -17,7 +17,7 @@ from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobLostError, GraphquiltError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
-from graphquilt.inputs.stored import StoredGraphs
+from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs import sharing, steps, unknown
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
@@ -147,9 +147,13 @@ def _verify_the_rest(
     ledger: Ledger, blobs: Blobs, verified: Collection[BlobRef], absent: Collection[str]
 ) -> Verdict:
     inventory = Inventory(ledger, blobs, absent)
-    refs = sorted(set(inventory.all_kept()).difference(verified))
+    named = inventory.named()
+    unnamed = unknown.unnamed_blobs(ledger, blobs, named)
+    refs = sorted({*named, *unnamed}.difference(verified))
+    # An upload writes its confirmation after its commit, so nothing tells whether it has got through that.
+    unconfirmed = unknown.unconfirmed(ledger, blobs, unnamed).union(filter(is_confirmation, refs))
     cached = set(inventory.refs()).difference(inventory.refs(with_caches=False))
-    problems = _problems(blobs, refs, absent, among_kept=inventory.all_kept)
+    problems = _problems(blobs, refs, absent, inventory.all_kept, unconfirmed)
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
     notes |= {ref.digest: " (it is only cached, and a run with --reread replaces it)" for ref in cached}
     return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems])
@@ -175,15 +179,20 @@ def _problems(
     refs: list[BlobRef],
     absent: Collection[str],
     among_kept: Callable[[], list[BlobRef]] | None = None,
+    unconfirmed: Collection[BlobRef] = (),
 ) -> list[tuple[BlobRef, str]]:
     """One look may meet a blob that is being written or deleted, or a store that cannot tell just then.
 
     So a missing copy counts only if a second look misses it too. `among_kept` lists what has not been freed.
+    Nobody was ever promised the copies of the `unconfirmed` blobs.
     """
     examined = dict(zip(refs, blobs.examine(refs, without=absent), strict=True))
 
+    def wanted(ref: BlobRef) -> int:
+        return 0 if ref in unconfirmed else copies_wanted(ref.space, blobs.copies)
+
     def short() -> list[BlobRef]:
-        return [ref for ref in examined if examined[ref].sound < copies_wanted(ref.space, blobs.copies)]
+        return [ref for ref in examined if examined[ref].sound < wanted(ref)]
 
     def drop_freed() -> None:
         if among_kept and (short() or any(found.corrupt for found in examined.values())):
@@ -201,8 +210,8 @@ def _problems(
         name = name_of(ref)
         if ref in crowded:
             problems.append((ref, f"{name} has several copies in the zone {crowded[ref]}"))
-        elif sound < (wanted := copies_wanted(ref.space, blobs.copies)):
-            problems.append((ref, f"{name} has {sound} sound copies, and should have {wanted}"))
+        elif sound < wanted(ref):
+            problems.append((ref, f"{name} has {sound} sound copies, and should have {wanted(ref)}"))
         if corrupt:
             problems.append((ref, f"{name} has a corrupt copy"))
     return problems
@@ -350,10 +359,14 @@ class Inventory:
         return ref in self._only_cached
 
     def all_kept(self) -> list[BlobRef]:
-        """The `refs`, the completions, the tables' inputs, and what stays for unknown runs and uploads."""
-        completions = unknown.completions(self._blobs, self._ledger.runs(), self._absent)
-        named = self.refs() + completions + self._inputs_of_tables()
+        """The `named` blobs, and what stays for unknown runs and uploads."""
+        named = self.named()
         return named + unknown.unnamed_blobs(self._ledger, self._blobs, named)
+
+    def named(self) -> list[BlobRef]:
+        """The `refs`, the completions and the tables' inputs."""
+        completions = unknown.completions(self._blobs, self._ledger.runs(), self._absent)
+        return self.refs() + completions + self._inputs_of_tables()
 
     def _inputs_of_tables(self) -> list[BlobRef]:
         refs: list[BlobRef] = []

@@ -172,12 +172,16 @@ def held_work(blobs: Blobs, spaces: Collection[str], held: Collection[str]) -> s
         return work
     try:
         for listed in blobs.contents({space for space in own if space.endswith(_OF_THE_LAST_STEP)}):
-            _, width, count, salt = HEADER.unpack_from(blobs.read_whole(listed).data)
-            manifest = listed._replace(width=width, count=count, salt=salt)
-            own |= {ref.space for ref in sharing.named_by(blobs, manifest)}
+            own |= {ref.space for ref in _named_by(blobs, listed)}
     except BlobLostError:
         return work
     return own
+
+
+def _named_by(blobs: Blobs, listed: BlobRef) -> list[BlobRef]:
+    """A manifest as the stores list it, which is without its shape."""
+    _, width, count, salt = HEADER.unpack_from(blobs.read_whole(listed).data)
+    return sharing.named_by(blobs, listed._replace(width=width, count=count, salt=salt))
 
 
 def is_any_preserved(ledger: Ledger) -> bool:
@@ -231,6 +235,27 @@ def unnamed_blobs(ledger: Ledger, blobs: Blobs, named: Collection[BlobRef]) -> l
     kept = work | (uploads - notes.keys()) | {ref.space for ref in found if is_confirmation(ref)}
     names = {(ref.space, ref.digest) for ref in named}
     return [ref for ref in found if ref.space in kept and (ref.space, ref.digest) not in names]
+
+
+def unconfirmed(ledger: Ledger, blobs: Blobs, unnamed: Collection[BlobRef]) -> set[BlobRef]:
+    """Those whose writer may be slow, or may have died between their copies. Ask before counting these.
+
+    A run that we know says what it has stored: by a receipt, or else by the order in which it writes. Its
+    manifest follows all that it names, and its completion follows that. Of any other run we assume the worst.
+    """
+    known = _known_runs(ledger) if unnamed else set()
+    found = {ref for ref in unnamed if _is_under(ref.space, known)}
+    spaces = {ref.space for ref in unnamed}
+    for manifest in [ref for ref in unnamed if ref.space.endswith(_OF_THE_LAST_STEP)] if found else ():
+        start = manifest.space.rpartition("-")[0] + "-"
+        try:
+            named = {ref.digest for ref in _named_by(blobs, manifest)} - {manifest.digest}
+        except BlobLostError:
+            named = {ref.digest for ref in found if ref.space.startswith(start)}
+        if start + _COMPLETION_STEP in spaces:
+            named.add(manifest.digest)
+        found = {ref for ref in found if ref.digest not in named}
+    return found
 
 
 def completion_of(run: RunRecord) -> Sealed:
