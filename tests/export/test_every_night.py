@@ -175,6 +175,22 @@ def test_a_rollback_during_the_deletion_keeps_what_it_makes_live(team, monkeypat
     assert team.latest("all") == "a"
 
 
+def test_an_old_one_goes_though_retention_changes_its_record_at_that_moment(team, monkeypatch):
+    team.ask(all='kind = "vectors"\nkeep = 1')
+    team.nights("a")
+    recorded = outputs.Outputs.recorded
+
+    def overtaken(self, place=None):
+        found = recorded(self, place)
+        if place == str(team.out / "all/a") and not found[0].output.run_has_expired:
+            self.change(found[0], run_has_expired=True)
+        return found
+
+    monkeypatch.setattr(outputs.Outputs, "recorded", overtaken)
+    team.nights("b")
+    assert team.kept("all") == ["b"]
+
+
 def test_it_deletes_only_its_own_files_however_long_ago_their_runs_went(team, monkeypatch):
     monkeypatch.setattr(outputs, "REMEMBERED", 1)
     team.ask("keep_runs = 1\n", vectors='kind = "vectors"\nkeep = 4')

@@ -32,6 +32,8 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.storage.catalog import ABSENT, value_of
 
 _ANOTHER: Final = "another home"
+_TRIES: Final = 3
+"""Retention changes the record of an old output as it deletes that run, which is at about the same time."""
 
 
 class Named(Output):
@@ -170,7 +172,7 @@ class Nightly:
             for key, stored in old.items()
             if stored.named.place not in wanted
             if removal.is_in_sight(stored.named.place, stored.named.run_id)
-            if self._delete(key, stored, expect={CURRENT: pointer})
+            if any(self._delete(key, stored, expect={CURRENT: pointer}) for _ in range(_TRIES))
         ]
 
     def _delete(self, key: str, stored: _Stored, expect: dict[str, int]) -> bool:
