@@ -107,9 +107,27 @@ def test_a_night_that_has_lost_its_list_of_files_doubles_no_row(tmp_path):
     assert after_one_step(shop) == shop.expected()
 
 
-def test_late_rows_wait_if_too_many_of_the_nights_would_have_to_be_read(shop, monkeypatch):
+def test_late_rows_wait_if_too_many_of_the_nights_would_have_to_be_read(shop, monkeypatch, capsys):
     monkeypatch.setattr(copies, "MOST_COMPARED", 1000)
     shop.write(f"{TODAY}/0", hour(0))
     expected = shop.expected()
     shop.write(f"{YESTERDAY}/compacted", shop.files[f"{YESTERDAY}/a"], trade(50, -600, -500))
+    shop.step(progress=True).close()
+    assert shop.degrees() == expected
+    assert f"4,050 rows of edges/{YESTERDAY}/compacted.parquet wait" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("taken_by", ["the night", "a step"])
+@pytest.mark.parametrize("is_cleansed", [False, True])
+def test_a_compaction_doubles_no_row_of_a_file_that_is_mostly_erased(tmp_path, taken_by, is_cleansed):
+    shop, hub = Shop(tmp_path), 7777
+    if taken_by == "a step":
+        shop.night()
+    shop.write(f"{TODAY}/b", hour(0, 100), purchases(np.arange(400), hub, 30))
+    shop.step(run_id="night" if taken_by == "the night" else "step").close()
+    (ids := tmp_path / "ids.txt").write_text(f"{hub}\n")
+    command(shop.home, "erase", "product", "--ids", ids)
+    shop.write(f"{TODAY}/c", hour(0, 100) if is_cleansed else shop.files[f"{TODAY}/b"], hour(1))
+    expected = shop.expected(without=[f"{TODAY}/c"]) + shop.degrees_in(hour(1))
+    del expected["product", hub]
     assert after_one_step(shop, "incremental") == expected

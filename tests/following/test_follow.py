@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import threading
+from contextlib import closing
 
 import deltalake
 import pandas as pd
@@ -12,11 +13,12 @@ import pytest
 import graphquilt
 from graphquilt.following import jobs
 from graphquilt.home import Home
+from graphquilt.inputs import arrivals
 from graphquilt.runs.windows import Input
 from graphquilt.settings import InputSettings
 from graphquilt.storage.bucket import Bucket
 from tests.earlier_homes import command
-from tests.following.shop import MIDNIGHT, Shop, hour, nodes_of, purchases, trade
+from tests.following.shop import MIDNIGHT, Shop, eventually, hour, nodes_of, purchases, trade
 
 TODAY = "date=2027-01-10"
 
@@ -107,11 +109,35 @@ def test_a_file_that_cannot_be_read_is_reported_and_taken_once_it_can(shop):
         feed(shop, 0, 1)
 
 
-def test_old_folders_are_not_listed(shop):
+def test_a_flaw_in_an_old_folder_stops_no_step(shop):
     (shop.lake / "edges/date=2027-01-01").mkdir()
     shop.path("date=2027-01-01/empty").touch()
+    with shop.followed() as follower:
+        feed(shop, 0)
+        follower.says("the folders of earlier days are not listed")
+
+
+def test_a_late_file_in_an_old_folder_is_taken(shop):
     with shop.followed():
         feed(shop, 0)
+        shop.write("date=2027-01-07/late", trade(50, -4000, -3900))
+        shop.wait_for()
+
+
+def test_the_old_folders_of_a_large_lake_are_not_listed_and_it_says_so(shop, monkeypatch):
+    monkeypatch.setattr(arrivals, "MOST_LISTED", 2)
+    shop.write("date=2027-01-07/late", trade(50, -4000, -3900))
+    shop.write(f"{TODAY}/0", hour(0))
+    said, stop = [], threading.Event()
+
+    def say(news: str) -> None:
+        said.append(news)
+        if news.startswith("step"):
+            stop.set()
+
+    jobs.follow(Input(shop.lake, InputSettings()), Home(shop.home), 0.1, shop.folder / "state", stop, say)
+    assert "in folders from over a day before its end wait for the next night" in said[0]
+    assert shop.degrees() == shop.expected(without=["date=2027-01-07/late"])
 
 
 def test_a_file_in_an_earlier_hours_folder_is_found_too(shop):
@@ -181,6 +207,21 @@ def test_a_lost_overlay_is_made_again(shop, space):
     with shop.followed() as follower:
         follower.says("step night.1")
         shop.wait_for()
+
+
+def test_a_dead_store_is_not_asked_for_the_rows_of_steps_that_retention_has_deleted(tmp_path, cluster):
+    shop = Shop(tmp_path, cluster.home.path)
+    shop.night()
+    shop.write(f"{TODAY}/0", hour(0))
+    with shop.step(run_id="step", workers=None) as run:
+        space = run.chosen.record.step_input_space
+    shop.night("next")
+    with closing(cluster.home.blobs()) as blobs:
+        eventually(lambda: space not in blobs.spaces())
+    cluster.kill(cluster.names("store")[0])
+    command(shop.home, "rollback", "step")
+    with shop.followed():
+        feed(shop, 1)
 
 
 def test_steps_whose_rows_are_damaged_are_made_again(shop):

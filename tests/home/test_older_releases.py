@@ -1,5 +1,6 @@
 """An older release cannot write to a folder or a bucket that a newer one has changed."""
 
+import json
 import shutil
 from pathlib import Path
 from unittest.mock import Mock
@@ -16,6 +17,7 @@ from graphquilt.storage.catalog.holds import Holds
 from tests import earlier_homes
 from tests.earlier_homes import assert_whole, command
 from tests.earlier_releases import Release
+from tests.export.test_rollbacks import before_the_mark
 from tests.runs.commands import Commands
 from tests.runs.test_backups import contents, delete_all
 from tests.runs.test_homes_of_0_5 import extract, upload
@@ -246,6 +248,26 @@ def test_a_hold_that_may_no_longer_be_ended_is_left_to_lapse():
 def test_a_table_that_an_upgraded_reader_makes_shuts_no_older_release_out(home_of_0_5, tmp_path):
     command(home_of_0_5, "similar", "product", "--all", "--workers", 1, "--out", tmp_path / "lists")
     assert Release("0.5", tmp_path).command(home_of_0_5, "rollback")[0] == 0
+
+
+@pytest.mark.parametrize("when", ["after the mark", "before the mark"])
+def test_a_rollback_by_0_5_names_our_export_or_stops_it(home_of_0_5, tmp_path, monkeypatch, when):
+    place, said = tmp_path / "out", []
+
+    def roll_back():
+        said.extend(Release("0.5", tmp_path).command(home_of_0_5, "rollback"))
+
+    if when == "after the mark":
+        command(home_of_0_5, "export", place)
+        roll_back()
+        assert said[0] == 0 and f"had already been exported to {place}" in said[1]
+    else:
+        before_the_mark(monkeypatch, place, roll_back)
+        with pytest.raises(graphquilt.GraphquiltError, match="rolled back"):
+            command(home_of_0_5, "export", place)
+        assert said[0] == 0 and not (place / "_SUCCESS").exists()
+    listed = json.loads(command(home_of_0_5, "outputs", "--json"))["outputs"]
+    assert [each["place"] for each in listed].count(str(place)) == 1
 
 
 def test_a_readers_guests_shut_no_older_release_out(home_of_0_5, tmp_path):

@@ -29,8 +29,8 @@ from tests.following.shop import MARKETS, QUIETLY, eventually, purchases, trade
 from tests.inputs.reading import upload
 
 GONE = [f"s-{name}-0c5e1d7a9b" for name in ("ann", "bob", "eve")]
-SWEEPING_SECONDS = 120
-"""A cluster's leader sweeps after the command has returned."""
+SWEEPING_SECONDS = 900
+"""A cluster's leader sweeps after the command has returned, and rests fifty times as long as that took."""
 
 
 class Erasing(Team):
@@ -92,7 +92,7 @@ def with_traces(*places: Path | str) -> list[str]:
             files |= {
                 each["path"]: bytes(store.get(each["path"]).bytes()) for each in store.list(prefix).collect()
             }
-        for path in Path(place).rglob("*"):
+        for path in (Path(folder, name) for folder, _, names in os.walk(place) for name in names):
             with suppress(OSError):
                 files[str(path)] = path.read_bytes() if path.is_file() else b""
     return [
@@ -353,6 +353,27 @@ def test_an_output_on_another_machines_disk_is_not_taken_for_deleted(shop, monke
     assert only_outputs_are_left(shop) == {"out"}
     command(shop.home, "outputs", "--abandon", shop.out)
     assert shop.status()["finished"]
+
+
+def test_a_followers_folder_is_named_until_it_has_a_clean_night_or_is_given_up(shop):
+    def folders() -> list[Path]:
+        return [Path(name).parent for kind, name in shop.holders() if kind == "follower"]
+
+    def follow(*words) -> None:
+        with shop.followed(*words) as follower:
+            shop.grow()
+            follower.says("step ")
+            follower.terminate()
+            assert follower.wait() == 0
+
+    shop.nights("a")
+    follow("--state", state := shop.folder / "state")
+    follow()
+    shop.erase()
+    shop.nights("b", forget=True)
+    assert with_traces(state) and folders() == [Path("state")]
+    follow("--state", state)
+    assert not with_traces(state) and not folders()
 
 
 def test_what_a_killed_snapshot_has_left_is_named(shop):

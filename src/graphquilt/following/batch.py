@@ -12,6 +12,7 @@ from pydantic import ConfigDict
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.errors import BadInputError
 from graphquilt.following.copies import Earlier, Piece, Reading
+from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.roster import ANY_TIME, Seen
 from graphquilt.inputs.rows import CheckedRows
 from graphquilt.inputs.schema import ENDS
@@ -25,6 +26,7 @@ from graphquilt.method.spring import Rows
 from graphquilt.method.weights import lifted, logarithms
 from graphquilt.pipeline.index.labels import MOST_RELATIONS, MOST_TYPES, check_count
 from graphquilt.published.format import NodeType
+from graphquilt.published.scan import are_erased
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -49,11 +51,25 @@ class Facts(Frozen):
         keys, rows = blobs.read_sections([(self.data, _KEYS), (self.data, _ROWS)])
         return unpack_sections(Keys, [keys]).rows.with_hashes(), unpack_sections(Rows, [rows]).rows
 
-    def earlier(self, blobs: Blobs) -> Earlier:
+    def earlier(self, blobs: Blobs, erased: Erased) -> Earlier:
+        """Less the rows of the nodes that have been `erased` since."""
+
         def read(section: int) -> I64:
             return np.frombuffer(blobs.read_sections([(self.data, section)])[0], np.int64)
 
-        return [(piece, partial(read, at)) for at, piece in enumerate(self.pieces, _FIRST_PIECE)]
+        def read_staying(section: int) -> I64:
+            return (found := read(section))[~np.isin(found, gone)]
+
+        if not erased:
+            return [(piece, partial(read, at)) for at, piece in enumerate(self.pieces, _FIRST_PIECE)]
+        keys, rows = self.read(blobs)
+        is_erased = are_erased(erased, dict(enumerate(self.types)), keys)
+        rows = rows.where(is_erased[rows.sources] | is_erased[rows.targets])
+        gone = _row_hashes(keys.hashes([kind.name for kind in self.types]), rows, self.relations)
+        pieces: Earlier = []
+        for at, piece in enumerate(self.pieces, _FIRST_PIECE):
+            pieces.append((Piece.of(piece.file, piece.span, read_staying(at)), partial(read_staying, at)))
+        return pieces
 
 
 class _Read(NamedTuple):
@@ -114,15 +130,12 @@ class Batch:
         codes = _codes(relations, columns["relation"])
         weights = np.asarray(columns["weight"]) if "weight" in columns else np.ones(count)
         times = np.asarray(columns["time"]).astype(np.int64) if "time" in columns else np.full(count, UNDATED)
-        ends = keys.hashes(list(types)).reshape(2, -1)
-        is_useful = (ends[0] != ends[1]) & (weights > 0) & (codes >= 0)
+        key_hashes, places = keys.hashes(list(types)), np.arange(2 * count, dtype=np.int32).reshape(2, -1)
+        is_useful = (key_hashes[:count] != key_hashes[count:]) & (weights > 0) & (codes >= 0)
         logs = logarithms(*lifted(np.where(is_useful, weights, 1)))
-        whole = np.array([derive(name) for name in relations] + [0], np.int64)[codes]
-        for column in (*ends, logs, times):
-            whole = hashes(0, whole ^ column)
-        kept = np.flatnonzero(is_useful)
-        places = np.arange(2 * count, dtype=np.int32).reshape(2, -1)
-        return keys, Rows(places[0], places[1], codes, logs, times), whole, kept[np.argsort(whole[kept])]
+        rows, kept = Rows(places[0], places[1], codes, logs, times), np.flatnonzero(is_useful)
+        whole = _row_hashes(key_hashes, rows, relations)
+        return keys, rows, whole, kept[np.argsort(whole[kept])]
 
     def joined(self) -> tuple[Keys, Rows, I32]:
         """The distinct keys, the rows in order of time, and the piece that each is of."""
@@ -145,6 +158,14 @@ class Batch:
         ]
         data = blobs.put_sections(space, sections)
         return Facts(files=self.files, pieces=self.pieces, types=types, relations=self.relations, data=data)
+
+
+def _row_hashes(key_hashes: I64, rows: Rows, relations: Sequence[str]) -> I64:
+    whole = np.array([derive(name) for name in relations] + [0], np.int64)[rows.relations]
+    ends = take(key_hashes, rows.sources), take(key_hashes, rows.targets)
+    for column in (*ends, rows.logarithms, rows.times):
+        whole = hashes(0, whole ^ column)
+    return np.asarray(whole)
 
 
 def _keys(checked: CheckedRows, ids: InputColumn, label: InputColumn, types: dict[str, bool]) -> Keys:

@@ -35,6 +35,10 @@ class Piece(NamedTuple):
     sample: list[int]
     """The lowest of their hashes."""
 
+    @classmethod
+    def of(cls, file: FileKey, span: Span, hashes: I64) -> "Piece":
+        return cls(file, span, len(hashes), hashes[:_SAMPLED].tolist())
+
 
 Earlier: TypeAlias = list[tuple[Piece, Callable[[], I64]]]
 """Each with a function that gives the hashes of its rows, in ascending order."""
@@ -55,6 +59,14 @@ class NightRows:
         self._tables = {each.seen.table for each in self._entries}
         self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
         self._pieces: dict[int, Earlier | None] = {}
+        self._erased = ""
+
+    def turn_to(self, erased: str) -> None:
+        """The digest of the list of erased nodes, whose rows `read` leaves out."""
+        if erased != self._erased:
+            self._erased = erased
+            self._pieces.clear()
+            self._file.truncate(0)
 
     def close(self) -> None:
         self._file.close()
@@ -68,7 +80,8 @@ class NightRows:
         near = np.flatnonzero(counts).tolist()
         if table in self._tables:
             near = [at for at in near if self._entries[at].seen.table == table]
-        if np.mean(is_repeat | _within(times, self._spans[near])) < _NEARLY_ALL:
+        # After an erasure, only reading a file tells how many rows it still has.
+        if not self._erased and np.mean(is_repeat | _within(times, self._spans[near])) < _NEARLY_ALL:
             near = [at for at in near if self._file_of(at) in gone or 2 * counts[at] > self._entries[at].rows]
         is_late = ordered[0] > UNDATED and ordered[-1] <= self._end
         if is_late and sum(self._entries[at].rows for at in near) > MOST_COMPARED:
@@ -110,10 +123,12 @@ class Reading:
     def __init__(self, file: FileKey, gone: Container[FileKey], night: NightRows) -> None:
         self._file, self._gone, self._night = file, gone, night
         self._pieces, self._has_copies = 0, False
+        self.in_doubt = 0
+        """So many of its rows were left out, though they may be new."""
 
     def piece(self, span: Span, hashes: I64) -> Piece:
         self._pieces += 1
-        return Piece(self._file, span, len(hashes), hashes[:_SAMPLED].tolist())
+        return Piece.of(self._file, span, hashes)
 
     def copies(self, earlier: Earlier, hashes: I64, times: I64, span: Span) -> Mask:
         """Which of a part's rows are copies, or may be. Their hashes are in ascending order."""
@@ -142,6 +157,7 @@ class Reading:
         is_whole = np.mean(in_doubt | (repeats < anywhere)) >= _NEARLY_ALL
         are_copies = repeats < (anywhere if self._has_copies or is_whole else surely)
         self._has_copies |= bool(are_copies.any())
+        self.in_doubt += int(np.count_nonzero(in_doubt & ~are_copies))
         return are_copies | in_doubt
 
 

@@ -30,8 +30,12 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import spring, tuning
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.spring import Nodes, Records, Rows
+from graphquilt.published.export import stamps
 from graphquilt.published.format import NodeType
 from graphquilt.published.overlay import Touched
+from graphquilt.runs import forgetting
+from graphquilt.runs.copies import out_of_reach
+from graphquilt.runs.exporting.outputs import Output, Outputs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Step
 from graphquilt.runs.stepping import StepWriter
@@ -95,6 +99,8 @@ class Follower:
         self._pages = self._stack.enter_context(closing(pages))
         self._folder, self._of_the_night = folder, self._stack.enter_context(ExitStack())
         self._erased = Erased()
+        self._has_files = bool(locked)
+        self._vouches_for: tuple[str, str] | None = None
         self._night_key: object = None
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}
@@ -114,8 +120,11 @@ class Follower:
             if earlier:
                 earlier.release()
         if is_another:
+            self._note_folder("", "")
             self.night, self._night_key = Night(self._blobs, night, self._pages), key
             self._forget()
+            if self._is_following and (unseen := self.arrivals.blind_spot):
+                self._say(f"warning: run {night.id} is followed, but {unseen} wait for the next night")
         if self._noted[-1:] == ([tip.step] if tip.step else []):
             return
         steps = up_to(self._blobs, tip.step)
@@ -140,12 +149,12 @@ class Follower:
 
     def _hashes_of(self, entry: Entry) -> list[I64] | None:
         batch = self._batch()
-        return self.arrivals.read_again(entry, batch.strings, batch.hashes_of)
+        return self.arrivals.read_again(entry, batch.strings, self._erased, batch.hashes_of)
 
     def _note(self, step: Step, facts: Facts) -> None:
+        self._earlier += facts.earlier(self._blobs, self._erased.since(step.erased))
         self._noted.append(step)
         self._facts.append(facts)
-        self._earlier += facts.earlier(self._blobs)
         self._types, self._relations = facts.types, facts.relations
         self.arrivals.begun.update(piece.file for piece in facts.pieces)
         for seen in facts.files:
@@ -153,10 +162,14 @@ class Follower:
 
     def drop_if_lost(self, tip: Tip, missed: BlobLostError | None = None) -> bool:
         """Its rows are then taken from the input again. A read may have `missed` some blobs."""
+        named = blobs_up_to(self._blobs, tip.step) if tip.step and missed else []
+        suspects = [ref for ref in named if missed and ref.digest in missed.digests]
         if missed and missed.unreached:
-            raise UnavailableError(str(missed))
-        if tip.step and missed:
-            suspects = [ref for ref in blobs_up_to(self._blobs, tip.step) if ref.digest in missed.digests]
+            # Retention deletes the rows of a night that is left, so no silent store is likely to have them.
+            rows = [ref for ref in suspects if ref.space == tip.night.step_input_space]
+            if not out_of_reach(self._blobs, rows):
+                raise UnavailableError(str(missed))
+        elif tip.step and missed:
             if not self._blobs.repair(suspects, deep=True):
                 return False
         elif is_whole(self._blobs, tip.step) or self._blobs.unreachable(_ANSWER_SECONDS):
@@ -170,21 +183,50 @@ class Follower:
         names = [self._name(None), *map(self._name, self._noted)]
         if self._day.name not in names:
             self._day.clear()
+        self._note_folder(self.tip.night.spec.snapshot.erased, forgetting.forgotten(self.tip.night))
         done = names.index(self._day.name) if self._day.name else 0
         for step, facts in zip(self._noted[done:], self._facts[done:], strict=True):
             loaded, rows = self._load(*facts.read(self._blobs), [kind.name for kind in facts.types])
             loaded = self._moved(loaded, rows, facts.relations)
             self._day.apply(self._name(step), *loaded)
 
+    def _note_folder(self, erased: str, forgotten: str) -> None:
+        """Its files outlast a crash, so `erase --status` must know which erasures they are free of."""
+        if self._has_files and self._vouches_for != (erased, forgotten):
+            night, place = self.tip.night, str(self._folder)
+            note = Output(name="", kind="vectors", run_id=night.id, space=night.space, place=place)
+            known = {"erased": erased, "forgotten": forgotten, "around": stamps.around(place)}
+            Outputs(self._ledger).note(note.model_copy(update=known), of_this_machine=True)
+            self._vouches_for = erased, forgotten
+
+    def leave_folder(self) -> None:
+        if self._has_files:
+            self._day.clear()
+            self._pages.turn_to("none")
+            outputs = Outputs(self._ledger)
+            outputs.drop(each for each in outputs.noted(str(self._folder)) if not each.output.is_elsewhere)
+
     def _name(self, step: Step | None) -> str:
         return f"{self.night.name} {step.contents.digest}" if step else ""
+
+    def _learn_of_erasures(self) -> None:
+        """A new file loses the erased rows. So must those that it is compared with, or a copy looks new."""
+        erased = Erased.read(self._ledger.catalog, self._erased)
+        if erased.digest != self._erased.digest:
+            self._earlier = [
+                each
+                for step, facts in zip(self._noted, self._facts, strict=True)
+                for each in facts.earlier(self._blobs, erased.since(step.erased))
+            ]
+        self._erased = erased
+        self._night_rows.turn_to(erased.digest)
 
     def find(self, source: Input) -> Found:
         return self.arrivals.find(*source, self._ledger.catalog)
 
     def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
-        self._erased = Erased.read(self._ledger.catalog, self._erased)
+        self._learn_of_erasures()
         batch, faults = self._batch(), list(found.faults)
         late = time.monotonic() + _SECONDS_FOR_OLD_FILES
         for arrival in found.arrivals:
@@ -203,6 +245,11 @@ class Follower:
                         batch = self._batch()
                     batch.add(reading, checked, self._earlier)
                 batch.files.append(arrival.seen)
+                if reading.in_doubt:
+                    self._say(
+                        f"warning: {reading.in_doubt:,} rows of {arrival.seen.name} wait for the next night. "
+                        "They may be copies of the last one's, which are too many to compare, or are gone"
+                    )
             except BadInputError as error:
                 if not self._is_following:
                     raise

@@ -147,6 +147,8 @@ def follow(
                 follower = Follower(ledger, blobs, say, is_following=True, folder=folder)
                 stack.callback(follower.close)
                 _follow(follower, source, Steps(ledger), blobs, every, stop, tell)
+                if not state:
+                    follower.leave_folder()
         except (
             UnavailableError
         ) as error:  # After a restore, or with other machines, only new clients will do.

@@ -29,7 +29,7 @@ from graphquilt.inputs.roster import (
     span_of,
     table_keys,
 )
-from graphquilt.inputs.rows import CheckedRows, check_tallies, read_excerpt
+from graphquilt.inputs.rows import CheckedRows, check_tallies, checked_rows
 from graphquilt.inputs.snapshot import rows_of
 from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import Snapshot, listed_split
@@ -45,6 +45,8 @@ T = TypeVar("T")
 _HOUR = 3600
 _INSTANT = 1e-3
 _SHARE_FOR_LISTING = 0.05
+MOST_LISTED = 10_000
+"""To list more of the night's files again would hold up the fresh rows."""
 _QUIET_SECONDS = 2
 """Text that is still being written has no flaw to show it, and its last line may be cut short."""
 
@@ -99,6 +101,16 @@ class Arrivals:
         self.begun: set[FileKey] = set()
         """The files of which steps have taken rows, though perhaps not yet all."""
         self._latest_folder = self._look_further_at = -math.inf
+        self._lists_all = self.has_roster and len(self.roster) <= MOST_LISTED
+
+    @property
+    def blind_spot(self) -> str | None:
+        """Which late rows one that is following will not even see."""
+        if not self.has_roster:
+            return "it has no list of its files, so rows from before its end"
+        if self._lists_all or not any(period_in(each.seen.name) for each in self.roster):
+            return None
+        return f"it has over {MOST_LISTED:,} files, so new ones in folders from over a day before its end"
 
     def span_read(self, entry: Entry) -> Span:
         """That of the rows that the night took from this file."""
@@ -106,18 +118,19 @@ class Arrivals:
         return Span(max(span.earliest, entry.since), min(span.latest, until - _INSTANT, self._times.last))
 
     def read_again(
-        self, entry: Entry, strings: set[str], digest: Callable[[CheckedRows], T]
+        self, entry: Entry, strings: set[str], erased: Erased, digest: Callable[[CheckedRows], T]
     ) -> list[T] | None:
         """Those rows: from the input, or else as the snapshot pinned them. None if neither has them now."""
         seen = entry.seen
         with suppress(BadInputError):
             if found := self._present.get(seen[:3]):
                 file = _opened(*found, entry.since, seen.until, Spool())
-                return list(map(digest, Arrival(seen, file).rows(strings, entry.rows)))
+                return list(map(digest, Arrival(seen, file).rows(strings, entry.rows, erased)))
         try:
             splits = {at: listed_split(self._blobs, self._snapshot, at) for at, _ in entry.excerpts}
             excerpts = [splits[at].excerpts[place] for at, place in entry.excerpts]
-            return [digest(read_excerpt(self._blobs, each)) for each in excerpts] or None
+            read = (checked_rows(each.file.reader(self._blobs), each, erased=erased) for each in excerpts)
+            return list(map(digest, read)) or None
         except (BadInputError, BlobLostError) as error:
             if isinstance(error, BlobLostError) and error.unreached:
                 raise UnavailableError(str(error)) from error
@@ -129,21 +142,27 @@ class Arrivals:
             self._latest_folder = max(self._latest_folder, period.earliest)
 
     def find(self, graph: Graph, settings: InputSettings, catalog: Catalog) -> Found:
-        """One that is following looks only into the folders since the night.
+        """One that is following looks into the folders of the night's window, unless it has a `blind_spot`.
 
         If that is slow, it mostly looks only into those of the latest hours.
         """
         began = time.monotonic()
         is_quick = began < self._look_further_at
+        start, faults = self._times.since if self._lists_all else self.end, []
 
         def is_recent(name: str) -> bool:
             if is_quick and (period := period_in(name)) and period.latest < self._latest_folder - _HOUR:
                 return False
-            return not self._is_following or self.end == math.inf or period_of(name).latest >= self.end
+            return not self._is_following or self.end == math.inf or period_of(name).latest >= start
 
-        listings = list_tables(
-            graph, settings, self._blobs, catalog, enters=is_recent if self._is_following else None
-        )
+        enters = is_recent if self._is_following else None
+        try:
+            listings = list_tables(graph, settings, self._blobs, catalog, enters=enters)
+        except BadInputError as error:
+            if not (enters and start < self.end):
+                raise
+            start, faults = self.end, [f"{error}. Until then, the folders of earlier days are not listed"]
+            listings = list_tables(graph, settings, self._blobs, catalog, enters=enters)
         if self._is_following and not is_quick:
             self._look_further_at = began + (time.monotonic() - began) / _SHARE_FOR_LISTING
         keys = table_keys(listing.table for listing in listings)
@@ -155,7 +174,7 @@ class Arrivals:
         gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}
         gone -= {key for key in gone if self._seen[key].span.earliest >= self._seen[key].until}
         wanted = {id(file) for table in keys for file in table.files if file.holds == "edges"}
-        faults, spool = [], Spool()
+        spool = Spool()
 
         def look_at(key: FileKey) -> Arrival | None:
             table, file = present[key]

@@ -36,7 +36,9 @@ _BY_HAND: Final = "when you delete it"
 
 
 class Holder(Frozen):
-    kind: Literal["run", "cache", "overlay", "graph", "leftovers", "store", "replaced", "output", "backup"]
+    kind: Literal[
+        "run", "cache", "overlay", "graph", "leftovers", "store", "replaced", "output", "follower", "backup"
+    ]
     name: str
     goes: str
     """When or how."""
@@ -61,10 +63,15 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
         if not is_gone:
             keep = keeps.get(output.name)
             goes = f"after {keep} later ones, or {_BY_HAND}" if keep else _BY_HAND
+            goes = goes if output.name else f"when a follower takes a later night there, or {_BY_HAND}"
             if output.is_elsewhere:
                 goes += f". It is on another machine's disk, so then give `outputs --abandon {output.place}`"
             yield Holder(
-                kind="output", name=output.place, goes=goes, no_ids=output.erased, no_trace=output.forgotten
+                kind="output" if output.name else "follower",
+                name=output.place,
+                goes=goes,
+                no_ids=output.erased,
+                no_trace=output.forgotten,
             )
     yield from filter(
         _is_there, readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values()

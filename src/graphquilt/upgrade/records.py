@@ -18,6 +18,8 @@ Json: TypeAlias = dict[str, Any]
 
 CONCERNED: Final = ("runs/", "queue/", doubts.DOUBT, doubts.SIZES)
 """No other key is ever mended."""
+ECHO: Final = "-echo"
+"""The end of each key that we have written only for 0.5 to read."""
 _LAST_CODE_WITHOUT_AXES: Final = 100
 """The last builds of 0.4 had them."""
 _SAVED: Final = "/saved"
@@ -45,6 +47,8 @@ def mend(catalog: Catalog) -> bool:
             else:
                 catalog.commit(expect=expect, put={key: value})
         if not mends:
+            for key in [key for key in catalog.scan("deliveries/") if key.endswith(ECHO)]:
+                catalog.commit(expect={}, delete=[key])
             catalog.commit(expect={MENDED: ABSENT}, put={MENDED: b"1"})
     return was_due
 

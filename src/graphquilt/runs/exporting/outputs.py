@@ -1,10 +1,12 @@
 """An *output* is an export, a table or groups. Its `_SUCCESS` means whole, and its record says if it is live.
 
 outputs/TOKEN         one writer's output, from before it touches its place until long after its run has gone
-erased-places/HASH    the little that `erase --status` needs of an older one, or of a table of suspects
-deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might still mark one
+erased-places/HASH    the little that `erase --status` needs of an older one, of suspects, or of a follower
+deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might still mark one. Until 0.5 is shut
+                      out we leave it one of each output, which we call an *echo* and never read
 """
 
+import socket
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -23,7 +25,9 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, Step
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog.versions import MENDED
 from graphquilt.storage.object_stores import is_object_url
+from graphquilt.upgrade.records import ECHO
 
 OutputState: TypeAlias = Literal[
     "waiting", "writing", "marking", "complete", "stopped", "deleted", "replaced"
@@ -192,7 +196,8 @@ class Outputs:
         for prefix in OF_WRITERS:
             for key, entry in self._catalog.scan(prefix).items():
                 with suppress(ValidationError):
-                    found.append(Recorded(_parsed(key, entry.value), key, entry.revision))
+                    if not key.endswith(ECHO):
+                        found.append(Recorded(_parsed(key, entry.value), key, entry.revision))
         return [each for each in found if place in (None, each.output.place)]
 
     def standing(self) -> list[Recorded]:
@@ -257,6 +262,9 @@ class Outputs:
         }
         delete = [each.key for each in replaced if each.key != key]
         put = {key: output.model_dump_json().encode()}
+        if output.state == "marking" and not self._catalog.get(MENDED):  # 0.5 may still give a rollback.
+            echo = f"{_DELIVERIES}{output.space}/{hashed(output.place)}{ECHO}"
+            put[echo] = f"{output.run_id} {output.place}".encode()
         return self._catalog.commit(expect={**expect, **revisions}, put=put, delete=delete) is not None
 
     def change(self, found: Recorded, **fields: object) -> None:
@@ -269,9 +277,12 @@ class Outputs:
             put = _note(each.output) if may_have_files and each.output.state != "deleted" else None
             self._catalog.commit(expect={each.key: each.revision}, put=put, delete=[each.key])
 
-    def note(self, output: Output) -> None:
-        """An earlier note stays, since the place may still have the files that it tells of."""
-        put = _note(output)
+    def note(self, output: Output, *, of_this_machine: bool = False) -> None:
+        """An earlier note stays, since its files may too. Only a follower answers for all in its folder."""
+        put = _note(output, f"/{hashed(socket.gethostname())}" * of_this_machine)
+        while of_this_machine and (found := self._catalog.get(key := min(put))):
+            if self._catalog.commit(expect={key: found.revision}, put=put):
+                return
         self._catalog.commit(expect=dict.fromkeys(put, ABSENT), put=put)
 
     def noted(self, place: str | None = None) -> list[Recorded]:
@@ -316,9 +327,9 @@ class Outputs:
         self.drop(old, may_have_files=True)
 
 
-def _note(output: Output) -> dict[str, bytes]:
+def _note(output: Output, suffix: str = "") -> dict[str, bytes]:
     ended = output.model_copy(update={"state": "stopped"})
-    return {_NOTES + hashed(output.place): ended.model_dump_json(include=_NOTED).encode()}
+    return {_NOTES + hashed(output.place) + suffix: ended.model_dump_json(include=_NOTED).encode()}
 
 
 def _parsed(key: str, value: bytes) -> Output:
