@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt import GraphquiltError, UsageError
+from graphquilt import GraphquiltError, UsageError, delivering
 from graphquilt.home import Home
 from graphquilt.published.export import places, removal
 from graphquilt.runs.exporting import outputs
@@ -189,6 +189,29 @@ def test_an_old_one_goes_though_retention_changes_its_record_at_that_moment(team
     monkeypatch.setattr(outputs.Outputs, "recorded", overtaken)
     team.nights("b")
     assert team.kept("all") == ["b"]
+
+
+@pytest.mark.parametrize("where", ["folder", "cluster"])
+@pytest.mark.parametrize("moment", ["_begin", "prepare"], ids=["before it is opened", "once it is open"])
+def test_no_output_of_a_night_is_begun_after_its_rollback(tmp_path, request, monkeypatch, where, moment):
+    team = Team(tmp_path, request.getfixturevalue("cluster").home.path if where == "cluster" else None)
+    team.nights("a")
+    team.ask(all='kind = "vectors"', top=TOP, rings='kind = "groups"\ntype = "product"')
+    module = delivering if moment == "_begin" else places
+    real = getattr(module, moment)
+
+    def late(*arguments):
+        monkeypatch.setattr(module, moment, real)
+        command(team.home, "rollback", "a")
+        return real(*arguments)
+
+    monkeypatch.setattr(module, moment, late)
+    with pytest.raises(GraphquiltError, match="rolled back") as raised:
+        team.nights("bad")
+    assert raised.value.exit_code == 3 and not list(team.out.rglob("_SUCCESS"))
+    command(team.home, "rollback", "bad")
+    command(team.home, "promote", "bad")
+    assert {team.latest(name) for name in ("all", "top", "rings")} == {"bad"}
 
 
 def test_it_deletes_only_its_own_files_however_long_ago_their_runs_went(team, monkeypatch):

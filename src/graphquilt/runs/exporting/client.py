@@ -11,6 +11,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
 from graphquilt.runs.exporting import exporter
+from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import (
     OPEN,
     ROLLED_BACK,
@@ -93,8 +94,10 @@ class ExportClient:
         """Record an export to the place that this machine sees, or join the same one if it is open."""
         export = ExportRecord.of(run, options, with_run=with_run).model_copy(update={"inputs": inputs})
         now = patiently(partial(self._ledger.find_opened, run)).record
-        if now.rolled_back and not with_run and options.kind == "vectors":  # A reader stays on its run.
-            export = export.model_copy(update={"after_rollback": True})
+        if not with_run:
+            export = patiently(
+                partial(Outputs(self._ledger).as_meant, export, is_rolled_back=now.rolled_back)
+            )
         if not (with_run or export.is_due(now)):
             raise NotDueError(f"run {run.id} was rolled back after it was opened")
         earlier = patiently(lambda: self._exports.latest(export))

@@ -240,6 +240,15 @@ class Outputs:
 
         return [Listed(shown(each), self.run_of(each, runs)) for each in outputs]
 
+    def as_meant(self, export: ExportRecord, *, is_rolled_back: bool) -> ExportRecord:
+        """Whoever opens a run that has been rolled back means that one, and a reader stays on its vectors.
+
+        But nobody has asked for the [[output]] of such a run, however late its writer begins.
+        """
+        is_meant = export.after_rollback or (is_rolled_back and export.options.kind == "vectors")
+        is_meant = is_meant and not self._catalog.get(nightly_key(export.space, export.options.place))
+        return export.model_copy(update={"after_rollback": is_meant})
+
     def require_free(self, options: ExportOptions, run_id: str, digest: str = "") -> None:
         """Refuse a place to which a writer of other bytes may yet write, even if it has been emptied."""
         place = options.place

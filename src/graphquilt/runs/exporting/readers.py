@@ -36,7 +36,7 @@ class _RestoredError(NotDueError):
 
 
 class ReadersWriter(Writer):
-    """`run` is the record as it was opened. Whoever opens a run that has been rolled back means that one."""
+    """`run` is the record as it was opened."""
 
     def __init__(
         self,
@@ -83,13 +83,9 @@ class ReadersWriter(Writer):
         if is_vectors and self._home.cluster and not self._home.credentials.is_node:
             self.is_recorded, self._is_a_read = False, True
         try:
-            if (
-                is_vectors
-                and not self._is_a_read
-                and self._patiently(lambda: self._is_rolled_back(self._ledger))
-            ):
-                self._export = self._export.model_copy(update={"after_rollback": True})
-                self._output = self._output.model_copy(update={"after_rollback": True})
+            if not self._is_a_read:
+                self._export = self._patiently(self._as_meant)
+                self._output = self._output.model_copy(update={"after_rollback": self._export.after_rollback})
             super()._begin()
         except AccessDeniedError:
             self.is_recorded, self._is_a_read = False, is_vectors
@@ -101,6 +97,9 @@ class ReadersWriter(Writer):
             with self._present_ledger() as ledger, suppress(AccessDeniedError, NotWrittenError):
                 patiently(partial(Outputs(ledger).note, self._output))
         self._has_begun = True
+
+    def _as_meant(self) -> ExportRecord:
+        return self._outputs.as_meant(self._export, is_rolled_back=self._is_rolled_back(self._ledger))
 
     def _require_free(self) -> None:
         if self._is_a_read and not is_object_url(self._output.place):
