@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from graphquilt.home import Home
 from tests.engines.stock_dask import StockDask
 from tests.engines.test_ray import StockRay
 from tests.export.looking import contents
@@ -119,6 +120,7 @@ def live(week: Week) -> list[dict[str, object]]:
     return seen
 
 
+@pytest.mark.integration  # It takes several minutes.
 @pytest.mark.timeout(1800)
 def test_a_week_is_the_same_as_embedded_and_the_workers_keep_nobody_who_was_erased(tmp_path, s3_url, engine):
     address, disks = engine
@@ -126,3 +128,26 @@ def test_a_week_is_the_same_as_embedded_and_the_workers_keep_nobody_who_was_eras
     seen = live(week)
     assert not with_traces(week.home, week.out, disks)
     assert seen == live(Week(tmp_path / "embedded", f"{s3_url}/embedded"))
+
+
+@pytest.mark.parametrize("then", ["cleared", "gone"])
+def test_an_erasure_is_not_finished_while_a_killed_drivers_workers_keep_its_scratch(
+    tmp_path, s3_url, engine, then
+):
+    address, disks = engine
+    week = Week(tmp_path / "shop", s3_url, address)
+    Home(week.home).top().put("graphquilt.toml", b"keep_runs = 1\nkeep_hours = 0\n")
+    week.night("a")
+    week.run("killed", GRAPHQUILT_CRASH_AT="before-publication", expect=-signal.SIGKILL)
+    week.erase()
+    week.do("cancel", "killed", "--unpublished", expect=1)
+    week.nights("b", "c", forget=True)
+    assert with_traces(disks) and not with_traces(week.home)
+    assert {kind for kind, _ in week.holders()} == {"workers"}
+
+    if then == "cleared":
+        week.run("d")
+        assert not with_traces(disks)
+    else:
+        week.do("adopt", "--delete-unknown")
+    assert week.status()["finished"]

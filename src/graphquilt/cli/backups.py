@@ -164,7 +164,7 @@ def adopt(
 ) -> None:
     """Start over: give the stores to this home's catalog, after the one that they belonged to was lost."""
     from graphquilt.runs.ledger import Ledger
-    from graphquilt.runs.retention import free_abandoned, sweeper, unknown_spaces
+    from graphquilt.runs.retention import free_abandoned, free_old_directions, sweeper, unknown_spaces
     from graphquilt.runs.unknown import give_up, preserve
 
     if not (home.exists() or Path(home.location).is_dir()):
@@ -177,6 +177,7 @@ def adopt(
             for space in unknown:
                 sweep(space, ())
             free_abandoned(ledger, blobs)
+            free_old_directions(ledger, blobs)
             blobs.require_swept()
             give_up(ledger)
         else:

@@ -26,7 +26,7 @@ from graphquilt.runs.exporting.records import hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.settings import Frozen
-from graphquilt.storage.blobs import Blobs, is_scratch
+from graphquilt.storage.blobs import DIRECTIONS, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import generations, readable_values
 from graphquilt.storage.object_stores import is_object_url
@@ -37,7 +37,17 @@ _BY_HAND: Final = "when you delete it"
 
 class Holder(Frozen):
     kind: Literal[
-        "run", "cache", "overlay", "graph", "leftovers", "store", "replaced", "output", "follower", "backup"
+        "run",
+        "cache",
+        "overlay",
+        "graph",
+        "leftovers",
+        "store",
+        "workers",
+        "replaced",
+        "output",
+        "follower",
+        "backup",
     ]
     name: str
     goes: str
@@ -50,6 +60,14 @@ class Holder(Frozen):
 def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
     """Including those that turn out to hold nothing."""
     yield from _in_the_home(home, ledger, blobs)
+    # A driver takes its directions away as it clears its workers, and the next one does both for it.
+    if not home.cluster and any(space.startswith(DIRECTIONS) for space in blobs.spaces()):
+        yield Holder(
+            kind="workers",
+            name="the scratch on Dask or Ray",
+            goes="when a run or a table next ends on that scheduler. If its workers' disks have gone, "
+            "give `graphquilt adopt --delete-unknown`",
+        )
     for name in [] if home.cluster else sorted({generations.FIRST, *_restored(home.location)}):
         if name != home.generation and Home(home.location, generation=name).storage.blobs().spaces():
             yield Holder(

@@ -27,6 +27,7 @@ from graphquilt.runs.records import SPACE_PREFIX, RecordChanges, RunRecord
 from graphquilt.runs.unknown import completion_of, has_only_a_draft, held_work, preserve, stray_completions
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, is_scratch
 from graphquilt.storage.bucket import in_parallel
+from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.holds import BEGUN, FREED, HOLD_HOURS, space_key
 from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH
@@ -228,10 +229,10 @@ def free_snapshots(ledger: Ledger, blobs: Blobs, spaces: Collection[str]) -> Non
     _empty(sweeper(ledger, blobs), set(spaces))
 
 
-def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int) -> None:
+def free_old_directions(ledger: Ledger, blobs: Blobs, fence: int = ABSENT) -> None:
     """Delete what killed drivers left for their workers. A driver calls this before it writes its own."""
     spaces = [space for space in blobs.spaces() if space.startswith(DIRECTIONS)]
-    if ledger.is_leader(fence):  # So none of them is a later driver's.
+    if ledger.is_leader(fence) or not ledger.catalog.get(LEADER):  # So none of them is a later driver's.
         for space in spaces:
             blobs.sweep(space)
 
