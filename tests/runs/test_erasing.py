@@ -88,16 +88,22 @@ def with_traces(*places: Path | str) -> list[str]:
     files = {}
     for place in places:
         if "://" in str(place):
-            store, prefix = locate(place)
-            files |= {
-                each["path"]: bytes(store.get(each["path"]).bytes()) for each in store.list(prefix).collect()
-            }
+            files |= objects_in(place)
         for path in (Path(folder, name) for folder, _, names in os.walk(place) for name in names):
             with suppress(OSError):
                 files[str(path)] = path.read_bytes() if path.is_file() else b""
     return [
         name for name, data in files.items() if any(n in part for part in unpacked(data) for n in needles)
     ]
+
+
+def objects_in(place: str) -> dict[str, bytes]:
+    """The log is compacted in the background, so this starts again if an object goes while it reads."""
+    store, prefix = locate(place)
+    while True:
+        paths = [each["path"] for each in store.list(prefix).collect()]
+        with suppress(FileNotFoundError):
+            return {path: bytes(store.get(path).bytes()) for path in paths}
 
 
 def unpacked(data: bytes):
