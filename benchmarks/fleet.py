@@ -99,7 +99,8 @@ def run_nights(home: Home, logs: Path, options: argparse.Namespace) -> None:
     began = time.time()
     await_lake(home.require_cluster().nodes)
     print(f"The lake took {time.time() - began:.0f} s.\n", flush=True)
-    with ProcessPoolExecutor(1, get_context("spawn")) as apart, ThreadPoolExecutor(1) as printer:
+    spawn = get_context("spawn")
+    with ProcessPoolExecutor(1, spawn) as apart, ProcessPoolExecutor(1, spawn, os.nice, (19,)) as printer:
         reader = apart.submit(read_lake, logs / "verified", options)
         try:
             folders = (trace_night(home, logs, number, options) for number in range(options.nights))
