@@ -550,7 +550,7 @@ def test_the_heartbeat_beats_between_the_jobs_with_which_a_driver_takes_over_and
     run = queue(ledger, 1)
     fleet = Fleet(Mock(), ledger, Mock(), Mock(), coordinators.terms[0], Health(), Mock())
     driving = driver.Driver(run, fleet)
-    tasks = [TaskId("x", number) for number in range(5)]
+    tasks = [TaskId(step, 0) for step in "vwxyz"]
     for task in tasks:
         driving._recorder().write([Receipt(task=task, result=Result(), worker="a", cost=COST)], [], None)
     driving._patiently(partial(driving._recorder().retract, tasks[0], tasks[1:]))

@@ -3,7 +3,7 @@
 import itertools
 import logging
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import closing, suppress
 from functools import partial
 from typing import Final, TypeVar
@@ -209,24 +209,31 @@ class Driver:
         spec = self._with_cache(spec)
         self._run = self._patiently(partial(self._recorder().restart, spec, self._fleet.code_version, why))
         log.warning("restarted", extra={"reason": self._run.restarted})
-        # The rest is left to retention, since a catalog that has gone back may not know that it is published.
-        abandoned = (
-            [ref for ref in self._schedule.backlog.stored() if is_scratch(ref.space)]
-            if self._schedule
-            else []
-        )
+        self._free_scratch()
         self._schedule = None
-        self._patiently(partial(self._fleet.blobs.delete, abandoned))
+
+    def _free_scratch(self, sparing: Collection[str] = ()) -> None:
+        """Make room for work that is done again. The scratch of the steps that `sparing` names stays.
+
+        The rest is left to retention, since a catalog that has gone back may not know that it is published.
+        """
+        if self._schedule:
+            backlog = self._schedule.backlog
+            kept = (stored for name in sparing for stored in backlog.steps[name].stored.values())
+            refs = set(backlog.unfreed()).difference(*(stored.values() for stored in kept))
+            self._patiently(partial(self._fleet.blobs.delete, [ref for ref in refs if is_scratch(ref.space)]))
 
     def _retry(self, replan: Replan) -> None:
         """Do all that follows the saved partitions again. The receipts go first, or a new driver would count
         the attempt as made."""
         log.warning("steps are done again", extra={"reason": replan.reason})
         steps = load_pipeline().plan(self._run.spec)
+        every_step = {step.name for step in steps}
         if replan.spec.cache == self._run.spec.cache:
             steps = list(itertools.dropwhile(lambda step: not step.saved, steps))
         self._retract(steps)
         self._run = self._patiently(partial(self._recorder().revise, replan.spec))
+        self._free_scratch(sparing=every_step - {step.name for step in steps if not step.saved})
 
     def _retract(self, steps: Iterable[Step]) -> None:
         first, *others = (TaskId(s.name, number) for s in steps if not s.saved for number in range(s.tasks))

@@ -18,6 +18,7 @@ from graphquilt.storage.catalog import Catalog
 
 BYTES_PER_COMMIT: Final = 1 << 20
 """A commit ends once its receipts have this many bytes before compression."""
+_KEYS_PER_COMMIT: Final = 100
 _RECEIPTS: Final = TypeAdapter(list[Receipt])
 
 
@@ -64,12 +65,17 @@ def retractions(
     """What each commit puts and deletes, to remove the receipts of these tasks, from the last step back."""
     retracted = set(tasks)
     for step in dict.fromkeys(task.step for task in reversed(tasks)):
+        emptied = []
         for prefix in (lasting_prefix(run), scratch_prefix(run)):
             for key, entry in catalog.scan(f"{prefix}{step}/").items():
                 receipts = _unpack(entry.value)
                 others = [each for each in receipts if each.task not in retracted]
-                if len(others) < len(receipts):
+                if not others:
+                    emptied.append(key)
+                elif len(others) < len(receipts):
                     yield dict(ChainMap(*commits(run, others))), [key]
+        for start in range(0, len(emptied), _KEYS_PER_COMMIT):
+            yield {}, emptied[start : start + _KEYS_PER_COMMIT]
 
 
 def delete(catalog: Catalog, run: RunRecord, fence: Mapping[str, int]) -> None:
