@@ -205,3 +205,21 @@ So 300 bytes of disk an edge are too few for the defaults. The 192 machines abov
 **The questions.** Do the mended stores hold a heavy load for three nights, with three copies? Twelve machines of two cores answer that, and rehearse the third night's crashes and the loss of two disks.
 Then, at that load on as many machines as we can pay for: does this version finish a fresh night, the next, and a third with crashes and two disks destroyed together, with no wrong answer to a reader and no lost blob?
 No continued night has run above 1.3 B rows, and one machine has neither the disk nor the number of stores to show what breaks there.
+
+### The rehearsal
+
+This was 80a570f3 on 12 machines of two cores, 8 GiB and 24.3 GB of free disk, with 665 M rows, integer ids, three copies and `keep_runs = 1`. The catalog's four machines had one core each.
+The fresh night took 463 s and the second 358 s. The fullest disk then held 20.4 GB, so **370 bytes an edge do hold two nights.** These file systems reserve 200 of their 258 GB, which we had counted into the margin for extra copies. We no longer do.
+
+In the third night two machines crashed, at no cost that we could see. Then two disks were destroyed together, and **that night did not finish:**
+
+- Some scratch had both its copies there. The search for it waited 15 s for the two dead stores, four times over. It now leaves them out.
+- To make that scratch again the night needed last night's cache, which had lost a part too. So it read all its input again, as designed, and kept its saved partitions.
+- Taking its receipts back took 96 s, with a commit for each batch. At 4,096 partitions that might have been 25 minutes. It is now a commit for each hundred.
+- **The scratch of the abandoned steps was never deleted,** and the disks filled. It is now deleted at once, as after a restart.
+- The first night was still kept. We think that the reader had it open when retention passed.
+
+So a fleet that must outlast two lost disks needs room for a fresh night beside two runs. We took 40 M rows a machine for that.
+
+**Why not the full size.** Its fresh night alone [took 510 core-hours](the-full-size.md) with two copies, and we had 985 for three nights. At 600 bytes an edge it also needs 1,000 of these disks.
+250 machines are the most whose network keeps every link open, and they hold a quarter of it.
