@@ -378,6 +378,18 @@ def test_a_cache_that_is_lost_in_mid_run_costs_no_saved_partition(lake, tmp_path
     assert sorted(task.number for task in starts if task.step == "train") == [0, 1, 2, 3]
 
 
+def test_a_night_that_loses_its_cache_frees_its_scratch_before_it_begins_again(lake, tmp_path, monkeypatch):
+    home = tmp_path / "home"
+    night(lake, home)
+    lake.slide()
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.lost_cache")
+    monkeypatch.setenv("LOSING_HOME", str(home))
+    monkeypatch.setenv("SPARED_STEP", "introduce")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+    assert night(lake, home).spec.cache is None
+    assert (tmp_path / "lost").read_text() and not (tmp_path / "left").read_text()
+
+
 def test_a_bucket_keeps_the_cache(lake, tmp_path, s3_url):
     for _ in range(2):
         lake.slide()
