@@ -101,7 +101,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | Entry | What it decides |
 |---|---|
 | [Against the baseline and the peers](against-baseline-and-peers.md) | Time and quality beside our older versions, PyTorch-BigGraph, Cleora and ALS |
-| [Figures of earlier versions](figures-of-earlier-versions.md) | Searches, tables, one large machine and two real logs, as the docs of 0.5.1 gave them |
+| [Figures of earlier versions](figures-of-earlier-versions.md) | What the docs of 0.5.1 gave for searches, tables, one large machine, real logs, fraud and spot machines |
 | [Publishing in one pass](publishing-in-one-pass.md) | Both exams at once, judges that share products, and queries from the halo |
 | [Moving data between tasks](exchanges.md) | Shuffles and gathers |
 | [A cheaper cut](a-cheaper-cut.md) | Exchanging bare labels, prices without a barrier, and the gate at 8,192 partitions |

@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-The docs gave these for version 0.5.1, and some are older still. They were not measured again on 0.6, which changed how vectors are trained and stored, so the docs now give only the commands.
+The docs gave these for version 0.5.1, and some are older still. Unless a section says so, they were not measured again on 0.6, so the docs now give only the commands.
 
 ## Approximate searches
 
@@ -64,3 +64,30 @@ On two real logs, the guide's code on orders alone puts graphquilt first (one ru
 |---|---|---|---|---|
 | UCI's Online Retail, 385,000 purchases | .040 | .060 | **.092** | .055 |
 | Amazon Beauty, 199,000 reviews in their real order, on made-up days | .015 | .060 | **.088** | .070 |
+
+## Fraud rings
+
+These are from `python -m benchmarks groups`. All but the rows of 20 M edges were run again on 0.6, which finds fewer of the lake's takeovers (.89 and .84), and more of Gowalla's (.31).
+
+| Graph | Seeds | Precision | Recall | Both, from one account of each ring |
+|---|---|---|---|---|
+| `synth`, 5 M edges | 14, 15 | .96, .94 | .97, .97 | .94 or more |
+| ... 20 M | 16 | .96 | .97 | .96; .98 |
+| `synth --lake`, 5 M | 14, 15 | 1.00, 1.00 | Rings .99 or more; takeovers .92, .96 | 1.00; .97 or more |
+| ... 20 M | 16 | 1.00 | Rings .99; takeovers .63 | 1.00; .87 |
+| Gowalla, with rings of 5 to 100 new accounts | 14 | .49 | 1.00 | 1.00; 1.00 |
+| ... with old accounts taken over | 14 | .18 | .13 | 1.00; .31 |
+
+## Spot machines
+
+[Some of these](a-crash-costs-a-second.md#lost-workers-and-new-ones) were run again on 0.6. These are nights of 3 M edges on Dask, with all the workers on one machine of 32 cores and a folder as the home. Each gave the calm digest. The first two scripts are in `benchmarks/referee/`.
+
+| Lost | Tasks, over a calm night's | Command |
+|---|---|---|
+| A quarter of the workers, late | 1.02 | `reclaim.py` |
+| ... with 30 s of notice | 0.99 | `reclaim.py --notice 30` |
+| All of them, in the middle | 1.12 | `reclaim.py --share 1 --moment middle` |
+| One of eight, every 2.5 s | 1.01 at most, in ten nights | `churn.py 2.5` |
+| A quarter's power for 10 s, in the stitch | 1.00, and 7.5 s more | `python -m benchmarks spot calm power-cut:0.25:stitch-1` |
+
+A calm night took 8.3 s with checkpoints and 8.4 s without (`python -m benchmarks spot calm unprotected`). None of this has been measured on real machines, or with a real bucket.
