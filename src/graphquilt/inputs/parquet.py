@@ -1,10 +1,12 @@
 """Reading Parquet files. The snapshot reads each file's footer, and a task reads some of its rows."""
 
 import json
+import os
 import re
+import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
-from functools import partial
+from contextlib import contextmanager, nullcontext
+from functools import cache, partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -60,15 +62,26 @@ _open_rows = partial(
 )
 
 
+@cache
+def _parsing(_process: int) -> threading.Lock:
+    """Threads that parse footers at once take three times the CPU, in passing Python's own lock around."""
+    return threading.Lock()
+
+
 def read_metadata(file: SourceFile) -> Metadata:
     size = file.size
     with as_bad_input(f"{file.name}: not a sound Parquet file"), _naming_other_formats(file):
-        opened = pq.ParquetFile(RangeFile(file.read, size), pre_buffer=False)
-        footer = opened.metadata
-        schema = opened.schema_arrow
-        if len(set(schema.names)) < len(schema):
-            raise ValueError(f"a column's name is repeated in {', '.join(schema.names)}")
-        _check_chunks(footer, size)
+        source = RangeFile(file.read, size)
+        source.prefetch(max(size - FOOTER_PROBE_BYTES, 0), size)
+        source.seek(max(size - TRAILER_BYTES, 0))
+        is_at_hand = int.from_bytes(source.read(4), "little") + TRAILER_BYTES <= FOOTER_PROBE_BYTES
+        with _parsing(os.getpid()) if is_at_hand else nullcontext():
+            opened = pq.ParquetFile(source, pre_buffer=False)
+            footer = opened.metadata
+            schema = opened.schema_arrow
+            if len(set(schema.names)) < len(schema):
+                raise ValueError(f"a column's name is repeated in {', '.join(schema.names)}")
+            _check_chunks(footer, size)
         blocks = tuple(_block(footer.row_group(index), size) for index in range(footer.num_row_groups))
         if sum(block.rows for block in blocks) != footer.num_rows:
             raise ValueError("its row groups do not add up to its number of rows")
