@@ -88,6 +88,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | [The overlay](the-overlay.md) | How steps are stored, merged, named and read with their night |
 | [A spring between nights](a-spring-between-nights.md) | Steps in place of refreshes: the method, which rows are new, the ranking check, and the follower's cost |
 | [From a lake to a page](from-a-lake-to-a-page.md) | Conditions in SQL, the outputs of every night, and how an erasure is finished and proved |
+| [What an erasure excuses and leaves](what-an-erasure-excuses.md) | Counting erased rows for the checks, and noting each place before ids are written there |
 | [A page from memory](a-page-from-memory.md) | A server that reads nothing for a request, what a shopper has just done, and hiding erased nodes |
 | [A week from the docs](a-week-from-the-docs.md) | Nights, steps, rollbacks, restores and erasures together, tested from outside: the glue, and six faults |
 | [What the fixes cost](what-the-fixes-cost.md) | Scores, time and CPU time before and after those changes |

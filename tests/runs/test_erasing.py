@@ -349,14 +349,16 @@ def test_an_export_of_a_run_that_was_opened_before_a_restore_is_named(shop):
     assert only_outputs_are_left(shop) == {"out"}
 
 
-def test_an_output_on_another_machines_disk_is_not_taken_for_deleted(shop, monkeypatch):
+@pytest.mark.parametrize(("verb", "kind"), [("export", "output"), ("backup", "backup")])
+def test_what_is_on_another_machines_disk_is_not_taken_for_deleted(shop, monkeypatch, verb, kind):
     shop.ask("keep_runs = 1\n")
     shop.nights("a")
     with monkeypatch.context() as elsewhere:
         elsewhere.setattr(stamps, "_identity", lambda folder: f"its own {folder}")
-        command(shop.home, "export", shop.out)
+        command(shop.home, verb, shop.out)
     shutil.rmtree(shop.out)
-    assert only_outputs_are_left(shop) == {"out"}
+    only_outputs_are_left(shop)
+    assert shop.holders() == {(kind, "out")}
     command(shop.home, "outputs", "--abandon", shop.out)
     assert shop.status()["finished"]
 

@@ -121,10 +121,11 @@ def outputs(
 
 
 def _abandon(home: Home, place: str) -> None:
+    from graphquilt.runs.erasing import abandon_backup
     from graphquilt.runs.exporting.outputs import Outputs
 
     with open_ledger(home) as ledger:
-        if not (count := Outputs(ledger).abandon(place)):
+        if not (count := Outputs(ledger).abandon(place) + abandon_backup(ledger, place)):
             raise UsageError(f"no writer to {place} is unfinished; `graphquilt outputs` lists the places")
     echo(f"gave up {count} writer(s) to {place}")
     require_noted_end(home)

@@ -17,7 +17,7 @@ from graphquilt.home import Home
 from graphquilt.inputs.erased import ERASED, Erased
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
-from graphquilt.published.export import places, removal
+from graphquilt.published.export import places, removal, stamps
 from graphquilt.runs import forgetting, sharing
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import nightly
@@ -33,6 +33,7 @@ from graphquilt.storage.object_stores import is_object_url
 
 _BACKUPS: Final = f"{ERASED}-backups/"
 _BY_HAND: Final = "when you delete it"
+_ELSEWHERE: Final = ". It is on another machine's disk, so then give `outputs --abandon {}`"
 
 
 class Holder(Frozen):
@@ -55,6 +56,8 @@ class Holder(Frozen):
     no_ids: str = ""
     no_trace: str = ""
     """These two are digests of the list. A *trace* is what erased rows did to the vectors of other nodes."""
+    around: tuple[str, ...] = ()
+    """Of a backup, as of an `Output`."""
 
 
 def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
@@ -83,7 +86,7 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
             goes = f"after {keep} later ones, or {_BY_HAND}" if keep else _BY_HAND
             goes = goes if output.name else f"when a follower takes a later night there, or {_BY_HAND}"
             if output.is_elsewhere:
-                goes += f". It is on another machine's disk, so then give `outputs --abandon {output.place}`"
+                goes += _ELSEWHERE.format(output.place)
             yield Holder(
                 kind="output" if output.name else "follower",
                 name=output.place,
@@ -91,9 +94,11 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
                 no_ids=output.erased,
                 no_trace=output.forgotten,
             )
-    yield from filter(
-        _is_there, readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values()
-    )
+    for backup in readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values():
+        if stamps.is_elsewhere(backup.name, backup.around):
+            yield backup.model_copy(update={"goes": _BY_HAND + _ELSEWHERE.format(backup.name)})
+        elif _is_there(backup):
+            yield backup
 
 
 def _in_the_home(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
@@ -181,6 +186,16 @@ def note_backup(home: Home, place: str, *, is_new: bool) -> None:
             name=place,
             goes=_BY_HAND,
             no_ids=min((each.no_ids for each in copied), key=erased.count_at, default=""),
+            around=stamps.around(place),
             no_trace=min((each.no_trace for each in copied), key=erased.count_at, default=""),
         )
         catalog.commit(expect={}, put={key: backup.model_dump_json().encode()})
+
+
+def abandon_backup(ledger: Ledger, place: str) -> bool:
+    """Take the user's word that no other machine's disk has one there. Returns whether that was in doubt."""
+    entry = ledger.catalog.get(key := _BACKUPS + hashed(place))
+    if not (entry and stamps.is_elsewhere(place, (backup := Holder.model_validate_json(entry.value)).around)):
+        return False
+    put = {key: backup.model_copy(update={"around": ()}).model_dump_json().encode()}
+    return ledger.catalog.commit(expect={key: entry.revision}, put=put) is not None

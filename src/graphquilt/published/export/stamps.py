@@ -98,6 +98,11 @@ def sees_around(place: str, signs: tuple[str, ...]) -> bool:
     return not set(signs).isdisjoint(around(place))
 
 
+def is_elsewhere(place: str, signs: tuple[str, ...]) -> bool:
+    """Whether the place that had these signs `around` it is on a disk that we do not have."""
+    return bool(signs) and not sees_around(place, signs)
+
+
 def _sign(*facts: object) -> str:
     return hashlib.sha256(ascii(facts).encode()).hexdigest()[:16]
 

@@ -123,7 +123,7 @@ class Output(Frozen):
 
     @property
     def is_elsewhere(self) -> bool:
-        return bool(self.around) and not stamps.sees_around(self.place, self.around)
+        return stamps.is_elsewhere(self.place, self.around)
 
     @property
     def keeps_its_place(self) -> bool:
