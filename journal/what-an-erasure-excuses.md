@@ -5,7 +5,7 @@ Two answers were wrong after `erase`. The checks passed a loss that the erasure 
 ## The checks
 
 **The problem.** The splits only counted the rows that they left out. So the dated checks set aside any loss of up to twice that many rows, and the checks of nodes excused a node of each type for each row.
-Erasing 45% of a shop's shoppers hid a whole lost day. Erasing one product that everyone had bought excused the loss of every shopper. The cache also kept those counts, so the dated checks went on excusing on later nights.
+Erasing 45% of a shop's shoppers let a night pass that had lost 40% of a day. After the erasure of a product that everyone had bought, the checks of nodes excused the loss of every shopper. The cache also kept those counts, so the dated checks went on excusing on later nights.
 
 | Option | Why not, or what it gives |
 |---|---|

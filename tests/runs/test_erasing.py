@@ -192,11 +192,11 @@ def test_a_small_erasure_excuses_no_lost_day(shop):
         shop.nights("b")
 
 
-def test_a_large_erasure_excuses_no_day_that_is_lost_on_the_same_night(shop):
+def test_a_large_erasure_excuses_no_rows_that_are_lost_on_the_same_night(shop):
     shop.nights("a")
     for part in np.array_split([f"s{each}" for each in range(720)], 3):
         shop.erase(part.tolist())
-    shop.remove("date=2027-01-08/a")
+    shop.write("date=2027-01-08/a", shop.files["date=2027-01-08/a"][:2400])
     with pytest.raises(HeldError, match="of 2027-01-08"):
         shop.nights("b")
 
