@@ -88,7 +88,7 @@ def around(place: str, stamp: Stamp | None = None) -> tuple[str, ...]:
     if stamp:
         return stamp.signs
     with suppress(OSError):
-        found = [each for each in (Path(place), *Path(place).parents) if each.exists()]
+        found = _folders_around(Path(place))
         return tuple(_identity(each) for each in found if each.stat().st_dev == found[0].stat().st_dev)
     return ()
 
@@ -115,6 +115,10 @@ def _lasting_signs(folder: Path, is_older_than_the_stamp: bool = False) -> list[
         inode = folder.stat().st_ino
         tells = error.errno == errno.ENOTSUP and inode > _LAST_INODE_OF_A_ROOT
         return [_sign(inode)] if tells and not is_older_than_the_stamp else []
+
+
+def _folders_around(folder: Path) -> list[Path]:
+    return [each for each in (folder, *folder.parents) if each.exists()]
 
 
 def _identity(folder: Path) -> str:
