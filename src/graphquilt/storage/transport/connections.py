@@ -41,7 +41,10 @@ _DEEP_IN_FLIGHT = 2048
 """Such a request keeps a node busy for long and has a tiny answer, so all the nodes are asked at once."""
 _TICK_SECONDS = 0.1
 _LEAST_PROGRESS_BYTES = 2 << 20
-_PROBE_SECONDS = 0.5
+_PROBE_SECONDS = 0.25
+_STORES_AT_FULL_RATE = 8
+"""Each probe costs its node a handshake, and every process of the fleet may be probing the same busy node. So
+with more stores than this, each probes less often. See journal/probes-that-kept-stores-silent.md."""
 _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
 _PENALTY_SECONDS = 15.0
@@ -72,6 +75,11 @@ class Timing(NamedTuple):
     def quiet(self) -> float:
         """How long a node may be silent before it is pinged, and how long it then has to answer."""
         return max(self.late / 10, 2 * _TICK_SECONDS)
+
+
+def seconds_between_probes(stores: int) -> float:
+    """It varies in a large fleet, since its processes all find a node silent at the same moment."""
+    return _PROBE_SECONDS * (1 + max(stores / _STORES_AT_FULL_RATE - 1, 0) * random.uniform(0.5, 1.5))
 
 
 def _look_up(url: str) -> set[object]:
@@ -279,7 +287,7 @@ class StoreConnections:
 
     def _probe(self) -> None:
         """In the background, ping the silent nodes until every one of them answers again."""
-        while not self._closed.wait(_PROBE_SECONDS / 2):
+        while not self._closed.wait(seconds_between_probes(len(self.urls))):
             with self._lock:
                 silent = list(self._silent)
                 if not silent or time.monotonic() > self._probe_until:
