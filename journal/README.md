@@ -244,6 +244,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | [The time before a small run starts](start-up.md) | Loading kernels and libraries |
 | [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 to 240 machines, and the designs that did not shorten their tails |
 | [The fleet's table](the-fleets-table.md) | A lake's nights on 192 machines, phase by phase, beside the limit |
+| [Probes that kept stores silent](probes-that-kept-stores-silent.md) | Why 250 machines broke down with no fault, and probes now thin out with the fleet |
 | [What a night costs outside its tasks](what-a-night-costs-outside-its-tasks.md) | Polls that ask one member, and the seconds before the first task |
 | [Rehearsing the full size](rehearsing-the-full-size.md) | Its disk and memory on 8 and 40 machines, the stashed halo, and `low_disk` |
 | [The full size](the-full-size.md) | A fresh night of 40 B edges, and the continued one that lost a blob |
