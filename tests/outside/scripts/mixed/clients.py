@@ -55,6 +55,8 @@ def customer():
         return dict(run=said["run"], doubled=len(found) - len(set(found)), offered=[n for n in found if n < 0 or "victim" in tables.nodes[n]])
 
     shoppers = [key[8:] for key in tables.nodes if key.startswith("shopper/")]
+    while going() and "error" in call("warming", lambda: lookup(shoppers[:1])):  # A server may answer 503 until it has loaded its first run.
+        time.sleep(1)
     while going():
         newest = int((out / "newest").read_text() or 0)
         call("served", lambda: lookup([*map(tracer, range(max(0, newest - 6), newest + 1)), *map(victim, range(VICTIMS)), *rng.sample(shoppers, 8)]))

@@ -361,6 +361,7 @@ class Operator:
         self.night("--forget")
         (self.out / "stop").touch()
         self.feeding = False
+        self.command("adopt", "adopt", "--delete-unknown")
         for _ in range(KEEP):
             self.night()
         self.wait_for_mending(300), self.catch_up(), self.look()
@@ -372,7 +373,6 @@ class Operator:
             if holder["kind"] in ("output", "replaced"):
                 for prefix in [place] if place != "s3://shop/home" and place != "home" else ["home/blobs", "home/unsaved"]:
                     self.site.delete(prefix)
-        self.command("adopt", "adopt", "--delete-unknown")
         status, found = self.ask("erase", "--status"), {}
         states = ((str(path), path.read_bytes()) for path in (self.out / "states").rglob("*") if path.is_file())
         for name, data in itertools.chain(self.site.everything(), states):

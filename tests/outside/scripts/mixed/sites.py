@@ -19,7 +19,7 @@ GQ, PYTHON, until, enter = bare.GQ, bare.PYTHON, bare.until, guests.enter
 class Site:
     def begin(self, *args, at, old=False):
         home = self.reader_home if args[0] == "serve" else self.home
-        return self.spawn(at, [self.old if old else GQ, *args, "--home", home], self.out / "logs" / f"{time.time():.3f}-{at}-{args[0]}.txt")
+        return self.spawn(at, [self.old if old else GQ, *args, "--home", home], self.out / "logs" / f"{time.time():.3f}-{at}-{args[0]}-{os.urandom(2).hex()}.txt")
 
     def finish(self, process, timeout):
         try:
