@@ -195,6 +195,9 @@ class Operator:
     def catch_up(self):
         """Waits until a reader has every file that has been written by now."""
         start, wanted = time.time(), set(self.written)
+        if (night := self.nights.get(self.read(scan=False)["night"])) and night["old"]:  # following.md: its late rows wait for the next night.
+            has = self.tables.numbers(night["table"])
+            wanted -= set(range(max(has))) - set(has)
         found = until(lambda: wanted <= set(self.tables.numbers((read := self.read())["table"])) and read, self.options.patience, 1)
         self.log("caught_up", start=start, run=found and found["run"], lacks=sorted(wanted - set(self.tables.numbers((found or self.read())["table"]))))
         return found and found["run"]
@@ -361,9 +364,11 @@ class Operator:
         self.night("--forget")
         (self.out / "stop").touch()
         self.feeding = False
-        self.command("adopt", "adopt", "--delete-unknown")
-        for _ in range(KEEP):
+        for nights in range(1, KEEP + 3):  # A killed follower keeps its night for some minutes.
+            self.command("adopt", "adopt", "--delete-unknown")
             self.night()
+            if nights >= KEEP and not any(each["kind"] in ("run", "leftovers") for each in self.ask("erase", "--status")["holders"]):
+                break
         self.wait_for_mending(300), self.catch_up(), self.look()
         for name in self.site.names("backups"):
             self.site.delete(name) if isinstance(self.site, sites.Cluster) else None
