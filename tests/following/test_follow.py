@@ -1,6 +1,7 @@
 """`graphquilt follow` doubles no row and loses none, whatever happens to it or to the files."""
 
 import json
+import math
 import shutil
 import signal
 import threading
@@ -222,6 +223,25 @@ def test_a_dead_store_is_not_asked_for_the_rows_of_steps_that_retention_has_dele
     command(shop.home, "rollback", "step")
     with shop.followed():
         feed(shop, 1)
+
+
+@pytest.mark.parametrize("rows_of_a_step", [100, 1000])
+def test_readers_keep_an_earlier_nights_step_until_its_rows_are_all_taken_again(
+    shop, monkeypatch, rows_of_a_step
+):
+    shop.write(f"{TODAY}/0", hour(0))
+    shop.step(run_id="step").close()
+    shop.night("next")
+    command(shop.home, "rollback", "step")
+    expected, seen = shop.expected(), []
+    shop.write(f"{TODAY}/1", hour(1))
+    monkeypatch.setattr("graphquilt.following.follower.ROWS_OF_A_STEP", rows_of_a_step)
+    monkeypatch.setattr("graphquilt.runs.stepping.crash_point", lambda _: seen.append(shop.degrees()))
+    shop.step().close()
+    assert seen == [expected] * math.ceil(600 / rows_of_a_step) and shop.degrees() == shop.expected()
+    shop.write(f"{TODAY}/2", hour(2))
+    shop.step().close()
+    assert shop.degrees() == shop.expected()
 
 
 def test_steps_whose_rows_are_damaged_are_made_again(shop):

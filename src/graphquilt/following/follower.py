@@ -99,6 +99,7 @@ class Follower:
         self._pages = self._stack.enter_context(closing(pages))
         self._folder, self._of_the_night = folder, self._stack.enter_context(ExitStack())
         self._erased = Erased()
+        self._to_replace: dict[str, int] | None = None
         self._has_files = bool(locked)
         self._vouches_for: tuple[str, str] | None = None
         self._night_key: object = None
@@ -175,8 +176,17 @@ class Follower:
         elif is_whole(self._blobs, tip.step) or self._blobs.unreachable(_ANSWER_SECONDS):
             return False
         self._say(f"part of the steps on run {tip.night.id} is lost, so they are made again")
-        self._steps.drop(tip)
+        space = tip.night.step_input_space
+        if all(ref.space == space for ref in suspects) and is_whole(self._blobs, tip.step, but_for=space):
+            self._to_replace = tip.fence
+        else:
+            self._steps.drop(tip)
         return True
+
+    def next_tip(self) -> Tip | None:
+        """Steps that have lost only their rows cannot be built on. Readers keep them until we catch up."""
+        tip = self._steps.tip()
+        return tip.without_steps() if tip and tip.fence == self._to_replace else tip
 
     def replay(self) -> None:
         """Bring the day to the last step."""
@@ -239,7 +249,7 @@ class Follower:
                     raise BadInputError(self._refused[file])
                 for checked in arrival.rows(batch.strings, ROWS_OF_A_STEP, self._erased):
                     if batch.rows + len(checked.columns["src"]) > ROWS_OF_A_STEP:
-                        self._step(batch, None)
+                        self._step(batch, None, commits=self.tip.fence != self._to_replace)
                         if should_stop():
                             return
                         batch = self._batch()
@@ -257,7 +267,7 @@ class Follower:
         for fault in sorted(set(faults) - self._said):
             self._say(f"warning: a file is left out until it changes: {fault}")
         self._said = set(faults)
-        if batch.rows or run_id:
+        if batch.rows or run_id or (self.tip.step and self.tip.fence == self._to_replace):
             self._step(batch, run_id)
         for seen in batch.files:
             self.arrivals.note(seen)
@@ -266,7 +276,7 @@ class Follower:
         types = {kind.name: kind.textual for kind in self._types}
         return Batch(types, self._relations, self.night.record.spec.settings.relation_weights)
 
-    def _step(self, batch: Batch, run_id: str | None) -> None:
+    def _step(self, batch: Batch, run_id: str | None, *, commits: bool = True) -> None:
         began, before = time.monotonic(), self.tip.step
         self.replay()
         keys, rows, pieces = batch.joined()
@@ -296,6 +306,7 @@ class Follower:
             inputs=[facts.data],
             run_id=run_id,
             erased=self._erased.digest,
+            commits=commits,
         )
         if not (tip and tip.step):
             raise OvertakenError
@@ -305,7 +316,7 @@ class Follower:
         self._day.apply(self._name(tip.step), *loaded)
         if reason:
             self._say(f"warning: {reason}")
-        if self._is_following:
+        if self._is_following and commits:
             took = f"{len(rows.times):,} rows, {len(loaded.slots):,} nodes, {time.monotonic() - began:.1f} s"
             self._say(f"step {tip.step.id}: {took}")
 

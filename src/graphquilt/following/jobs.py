@@ -56,7 +56,7 @@ def step_once(
         while not steps.named(request.run_id):
             if ledger.stored(request.run_id) or ledger.catalog.get(past_key(request.run_id)):
                 return None
-            if not (tip := steps.tip()):
+            if not (tip := follower.next_tip()):
                 return None
             if tip.is_pinned and request.promote and not request.backfill:
                 raise HeldError(_while_pinned(tip))
@@ -146,7 +146,7 @@ def follow(
                 ledger, blobs = stack.enter_context(connected(home))
                 follower = Follower(ledger, blobs, say, is_following=True, folder=folder)
                 stack.callback(follower.close)
-                _follow(follower, source, Steps(ledger), blobs, every, stop, tell)
+                _follow(follower, source, blobs, every, stop, tell)
                 if not state:
                     follower.leave_folder()
         except (
@@ -179,7 +179,6 @@ class _Once:
 def _follow(
     follower: Follower,
     source: Input,
-    steps: Steps,
     blobs: Blobs,
     every: float,
     stop: threading.Event,
@@ -188,7 +187,7 @@ def _follow(
     audit_due = due = 0.0
     while not stop.wait(max(due - time.monotonic(), 0)):
         due = time.monotonic() + every
-        if not (tip := steps.tip()):
+        if not (tip := follower.next_tip()):
             tell("waiting for the first night to be published")
             continue
         if tip.is_pinned:

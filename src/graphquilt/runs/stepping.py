@@ -63,8 +63,12 @@ class StepWriter:
         inputs: Sequence[BlobRef] = (),
         run_id: str | None = None,
         erased: str = "",
+        commits: bool = True,
     ) -> Tip | None:
-        """None if the tip has moved, or the ID is taken. The `inputs` lie in `step_input_space`."""
+        """None if the tip has moved, or the ID is taken. The `inputs` lie in `step_input_space`.
+
+        Unless it `commits`, readers get this step only with the next.
+        """
         night, before, blobs = tip.night, tip.step, self._blobs
         self._show_life()
         space = night.overlay_space
@@ -101,6 +105,8 @@ class StepWriter:
             made=time.time(),
             erased=erased,
         )
+        if not commits:
+            return tip._replace(line=tip.line.model_copy(update={"last": step}))
         return self._steps.append(tip, step, is_named=run_id is not None)
 
     def _with_merges(self, overlay: Overlay, space: str) -> Overlay:

@@ -45,6 +45,9 @@ class Tip(NamedTuple):
     def record(self) -> RunRecord:
         return self.night.at(self.step, self.line)
 
+    def without_steps(self) -> "Tip":
+        return self._replace(line=self.line.model_copy(update={"last": None, "turns": self.line.turns + 1}))
+
 
 class Steps:
     def __init__(self, ledger: Ledger) -> None:
@@ -119,9 +122,7 @@ class Steps:
 
     def drop(self, tip: Tip) -> Tip | None:
         """Give up an overlay that has lost a blob. Readers get the night alone, until it is made again."""
-        return self._swap(
-            tip, tip.line.model_copy(update={"last": None, "turns": tip.line.turns + 1}), {}, {}
-        )
+        return self._swap(tip, tip.without_steps().line, {}, {})
 
     def _swap(self, tip: Tip, line: Line, expect: dict[str, int], also: dict[str, Step]) -> Tip | None:
         key = line_key(tip.night)
@@ -172,6 +173,7 @@ def blobs_up_to(blobs: Blobs, last: Step) -> list[BlobRef]:
     return list(dict.fromkeys([*(step.contents for step in steps), *named]))
 
 
-def is_whole(blobs: Blobs, last: Step | None) -> bool:
-    """Whether each of those has a copy. It reads none but the lists."""
-    return last is None or all(blobs.audit(blobs_up_to(blobs, last), deep=False))
+def is_whole(blobs: Blobs, last: Step | None, but_for: str = "") -> bool:
+    """Whether each of those has a copy, but for that space's. It reads none but the lists."""
+    refs = [ref for ref in blobs_up_to(blobs, last) if ref.space != but_for] if last else []
+    return not refs or all(blobs.audit(refs, deep=False))
