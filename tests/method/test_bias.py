@@ -36,7 +36,7 @@ def test_the_bias_starts_cold_only_where_many_edges_show_that_targets_crowd_clos
     trained_at, top_cosine, edges, expected
 ):
     cosines = np.linspace(0.6 * top_cosine, top_cosine, edges, dtype=np.float32)
-    assert usual_temperature(trained_at, cosines) == expected
+    assert usual_temperature(trained_at, cosines, 300_000_000) == expected
 
 
 @pytest.mark.parametrize("edges", [10**8, 4 * 10**10])

@@ -285,6 +285,9 @@ TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
 SHARE_OF_ROOM = 1 / 3
 """The bias starts no warmer than this share of 1 - the cosine that a quarter of the held-out edges reach."""
+WARMEST_BY_EDGES = ((400_000_000, 0.06), (3_000_000_000, 0.03))
+"""In a graph with more edges than each of these, the bias starts no warmer. Best sellers' degrees grow with
+the graph and cosines cannot, so they would fill every list: see journal/best-sellers-in-a-huge-graph.md."""
 FEWEST_TO_FIT = 50
 """With fewer held-out edges, that cosine is too uncertain, and a lift that did harm might go unnoticed."""
 LIFT = 133

@@ -125,12 +125,14 @@ class Exams(Frozen):
         names = labels.relations_with_edges
         enough = np.flatnonzero(np.bincount(edges.relations[fitting]) >= tuning.FEWEST_TO_FIT)
         sizes = {names[code]: labels.relations[names[code]].count for code in enough}
-        total = sum(each.count for each in labels.relations.values()) if sizes else 0
-        ranking = partial(Ranking, edges=total, edges_by_relation=sizes)
+        total = sum(each.count for each in labels.relations.values())
+        ranking = partial(Ranking, edges=total if sizes else 0, edges_by_relation=sizes)
         usual = ranking(
-            temperature=usual_temperature(trained_at, cosines[fitting]),
+            temperature=usual_temperature(trained_at, cosines[fitting], total),
             temperature_by_relation={
-                names[code]: usual_temperature(trained_at, cosines[fitting & (edges.relations == code)])
+                names[code]: usual_temperature(
+                    trained_at, cosines[fitting & (edges.relations == code)], total
+                )
                 for code in np.unique(edges.relations[~edges.is_newest])
             },
         )
