@@ -243,6 +243,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | [A generator that holds no nodes](synthetic-graph.md), [a market that drifts](a-market-that-drifts.md) | `graphquilt synth` |
 | [The time before a small run starts](start-up.md) | Loading kernels and libraries |
 | [Where a fleet's time goes](where-a-fleets-time-goes.md) | Nights on 30 to 240 machines, and the designs that did not shorten their tails |
+| [Best sellers in a huge graph](best-sellers-in-a-huge-graph.md) | Why recall fell by a third at 10 B rows, and the bias now starts cold there |
 | [The fleet's table](the-fleets-table.md) | A lake's nights on 192 machines, phase by phase, beside the limit |
 | [Probes that kept stores silent](probes-that-kept-stores-silent.md) | Why 250 machines broke down with no fault, and probes now thin out with the fleet |
 | [What a night costs outside its tasks](what-a-night-costs-outside-its-tasks.md) | Polls that ask one member, and the seconds before the first task |

@@ -39,6 +39,19 @@ def test_the_bias_starts_cold_only_where_many_edges_show_that_targets_crowd_clos
     assert usual_temperature(trained_at, cosines, 300_000_000) == expected
 
 
+@pytest.mark.parametrize("edges", [10**9, 10**10, 4 * 10**10])
+@pytest.mark.parametrize("held_out", [20, 1000])
+def test_best_sellers_from_afar_do_not_fill_a_list_in_a_huge_graph(edges, held_out):
+    """The figures are those of a lake of 10 B rows: the 20th best seller has 3e-5 of all edges."""
+    cosines = np.linspace(0.1, 0.9, held_out, dtype=np.float32)
+    ranking = Ranking(temperature=usual_temperature(0.13, cosines, edges)).following_time([], 7)
+    degrees = np.array([100, 3e-5 * edges]).astype(np.int64)
+    near, famous = ranking.biases(
+        None, popularity=degrees * POPULARITY_SCALE, degrees=degrees, base_bias=np.zeros(2, np.float32)
+    )
+    assert 0.7 + near > 0.2 + famous
+
+
 @pytest.mark.parametrize("edges", [10**8, 4 * 10**10])
 @pytest.mark.parametrize("relation", ["bought", None])
 def test_a_cold_bias_offers_a_few_best_sellers_in_a_graph_of_any_size(edges, relation):

@@ -64,7 +64,7 @@ def test_no_put_waits_for_the_stores_that_are_known_to_be_silent(four):
     for node in four.nodes[:2]:
         node.pause()
     eventually(lambda: hasty.put_sections("run", [b"first"]) and len(hasty._stores.silent()) == 2)
-    hasty._stores.timing = client(four, "")._stores.timing
+    hasty._stores.usual_timing = client(four, "")._stores.usual_timing
     assert counts(four, put_some(hasty)) == {2}
 
 

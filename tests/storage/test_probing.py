@@ -1,11 +1,14 @@
-"""How often a silent store is probed, given that every process of the fleet may be probing it."""
+"""What keeps a whole fleet from swamping a busy store with probes and handshakes."""
 
+import socket
 from statistics import mean
 from unittest.mock import Mock
 
 import pytest
 
+from graphquilt.storage.transport import node
 from graphquilt.storage.transport.connections import StoreConnections, Timing
+from support.services import eventually
 
 
 def pauses(stores):
@@ -27,3 +30,24 @@ def test_a_silent_store_gets_no_more_probes_in_a_large_fleet_and_not_all_at_once
     waits = pauses(stores)
     assert stores / mean(waits) == pytest.approx(8 / 0.25, rel=0.2)
     assert max(waits) > 1.5 * min(waits)
+
+
+@pytest.mark.parametrize(
+    ("stores", "late", "patience"), [(4, 2, 15), (64, 2, 15), (256, 8, 30), (600, 8, 30)]
+)
+def test_a_large_fleet_waits_longer_for_a_store(stores, late, patience):
+    client = StoreConnections({}, Mock(), Timing())
+    client.use({f"store{at}": "https://unused" for at in range(stores)}, relays=())
+    assert client.timing == Timing(late, patience)
+
+
+def test_a_store_knows_which_waiting_callers_have_hung_up():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as caller,
+        listener.accept()[0] as accepted,
+    ):
+        caller.sendall(b"hello")
+        assert not node._has_hung_up(accepted)
+        caller.close()
+        eventually(lambda: node._has_hung_up(accepted))

@@ -45,6 +45,9 @@ _PROBE_SECONDS = 0.25
 _STORES_AT_FULL_RATE = 8
 """Each probe costs its node a handshake, and every process of the fleet may be probing the same busy node. So
 with more stores than this, each probes less often. See journal/probes-that-kept-stores-silent.md."""
+_STORES_AT_USUAL_TIMING = 64
+_MOST_STRETCH = 4
+"""A store needs seconds to shake hands with every process of a large fleet, so they wait longer for it."""
 _UNUSED_SECONDS = 30.0
 """Probing rests once nobody has asked for its findings for this long. Or a hung task would look busy."""
 _PENALTY_SECONDS = 15.0
@@ -96,7 +99,7 @@ class StoreConnections:
     def __init__(self, urls: Mapping[str, str], keys: Keys, timing: Timing) -> None:
         wire.allow_many_sockets()
         self.urls = dict(urls)
-        self.timing = timing
+        self.usual_timing = timing
         self.avoided: Collection[str] = ()
         """The nodes that other clients have found to be slow."""
         self.speeds: Mapping[str, float] = {}
@@ -123,6 +126,16 @@ class StoreConnections:
         self._closed = threading.Event()
         self._probing = False
         self._probe_until = 0.0
+
+    @property
+    def _stretch(self) -> float:
+        return min(max(len(self.urls) / _STORES_AT_USUAL_TIMING, 1), _MOST_STRETCH)
+
+    @property
+    def timing(self) -> Timing:
+        """The timeouts for a fleet of this size."""
+        late, patience, disk_patience = self.usual_timing
+        return Timing(late * self._stretch, patience * math.sqrt(self._stretch), disk_patience)
 
     def use(self, urls: Mapping[str, str], relays: Collection[str]) -> None:
         """Forget the nodes that have left or moved. The `relays` may be asked to pass a connection on."""
@@ -195,8 +208,8 @@ class StoreConnections:
         return {call.node for call in calls if not call.succeeded}
 
     def ping(self, nodes: Iterable[str], seconds: float) -> list[str]:
-        """Those of the nodes that do not answer within this time."""
-        with RequestGroup(self, seconds) as group:
+        """Those of the nodes that do not answer within this time, which a large fleet stretches."""
+        with RequestGroup(self, seconds * self._stretch) as group:
             calls = [group.start(node, _FULL_PING) for node in nodes]
             for _ in group:
                 pass

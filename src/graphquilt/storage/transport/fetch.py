@@ -121,7 +121,11 @@ def fetch(
             awaited = [node for node in running if running[node]]
             kinds = (FOR_NEXT_RUN, SCRATCH) if ring.are_few(awaited) else FOR_NEXT_RUN
             can_be_made = all(space.endswith(kinds) for space in spaces)
-            if can_be_made and awaited and len(stores.ping(awaited, stores.timing.late)) == len(awaited):
+            if (
+                can_be_made
+                and awaited
+                and len(stores.ping(awaited, stores.usual_timing.late)) == len(awaited)
+            ):
                 failures |= {node: f"{node}: it is silent" for node in awaited}
                 break
     for node in stores.laggards.judge(seconds, sizes):

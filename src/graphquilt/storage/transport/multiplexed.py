@@ -160,7 +160,12 @@ class _MultiplexedCalls:
             target = Target(call.node, request.path, request.catalog)
             asks.append(Ask(number, target, bytes(request.body), len(request.body) + self._reply_bytes))
         order = Order(
-            asks, stores.urls, stores.relays, stores.keys, stores.timing, self._entrance.doubts_addresses
+            asks,
+            stores.urls,
+            stores.relays,
+            stores.keys,
+            stores.usual_timing,
+            self._entrance.doubts_addresses,
         )
         message = ORDER.dump_json(order)
         with _speaking():
