@@ -282,7 +282,7 @@ def test_a_run_that_starts_again_leaves_all_but_its_scratch_to_retention(nights,
     scratch = write(nights, run, "pack.scratch")
     fleet = Mock(ledger=nights.ledger, blobs=nights.blobs, code_version="next", term=Mock(fence=nights.fence))
     driver = Driver(run, fleet)
-    driver._schedule = Mock(**{"backlog.stored.return_value": [revived[1], scratch]})
+    driver._schedule = Mock(**{"backlog.unfreed.return_value": [revived[1], scratch]})
     driver._restart(run.spec, "for a test")
     assert [is_there(nights, ref) for ref in (revived[1], scratch)] == [True, False]
 
