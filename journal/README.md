@@ -178,6 +178,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | [Checking Dask, Ray and backups from outside](checking-dask-ray-and-backups.md) | 28 records, and a second reading of the checker's rules |
 | [Checking the last fixes](checking-the-last-fixes.md) | Twenty outside records of 0.5.1, and the rules that they broke |
 | [Checking without the easings](checking-without-the-easings.md) | Tests that had been loosened, and what holds each promise now |
+| [Running the outside scripts](running-the-outside-scripts.md) | Every outside script against the new night, and erasing and outputs on Dask and Ray |
 | [The seconds after a zone is lost](the-seconds-after-a-zone-is-lost.md) | How much of that wait is ours |
 | [What a resumed member can still do](what-a-resumed-member-can-do.md) | Why four members need a second fault to lose a commit, and what three machines cannot be given |
 | [All three members must answer](all-three-must-answer.md) | Why no layout of three goes on without one, and which tests took the place of theirs |
