@@ -28,7 +28,25 @@ Telling late files by their time of modification was considered, and needs no li
 
 Arrow kept every exception that our reader raised, with its frames, so each footer's check leaked 4 kB for good. The snapshot had also turned the collector off, on the belief that it made no garbage. Each opened file is in a cycle, and holds its footer.
 
-**Missed:** a million files take 13 GB, and the aim was 2. A new file still costs 1.8 ms, half of it in Arrow's footer. What is left is one pydantic model for each file's metadata and one for its copy. Going further means keeping the list in columns.
+That left 13 GB for a million files, by arithmetic. What remained was mostly one pydantic model for each file's metadata and one for its copy. So these changed next, and were measured together:
+
+- A file's metadata is kept as its JSON, whose start most files share, and is decoded when it is looked at. A copy's record has slots, and files share their bindings.
+- Files are copied 16,000 at a time, since each had a hash's state and its censored footer until the last was done.
+- The fingerprints and the roster are fed piece by piece, and the listing is kept compressed until all else has gone.
+
+No stored byte changed. These are single snapshots of files of ten rows, with a window, at a load of two to four times the cores. The million were 60,000 different ones, repeated.
+
+| Files | New: peak GB; CPU s | All known |
+|---|---|---|
+| 20,000, before | 0.36; 49 | 0.31; 8 |
+| 20,000 | 0.23; 45 | 0.18; 8 |
+| 60,000 | 0.36; 85 | 0.30; 21 |
+| 1,000,000 | **3.3;** 2,080 | **3.3;** 430 |
+
+**So the cost is in proportion, and the aim of 2 GB is missed.** The files take 2.3 GB. The listing's 0.76 GB is then held twice while it is sealed, and Python gives back little of what was freed before. Storing its sections compressed would spare that, but workers of the same code version could not read them.
+A whole night of 60,000 files took 0.47 GB in the client. One of a million was not run, and nor were objects in a bucket.
+
+Sixteen threads took 2.0 ms of CPU for a footer, and one alone 0.6, since Arrow gives up Python's lock at every call. They now fetch together and parse in turn, which takes 1.1. The table is from before that.
 
 ## Iceberg's deletion vectors
 

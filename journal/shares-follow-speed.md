@@ -96,6 +96,18 @@ Six machines then ran a fresh night of 8 M edges, with one link at 20 Mbit/s and
 
 At that load the probe at the night's start missed the link, under both rules.
 
+## The slow link, measured again
+
+Eight machines repeated a continued night of 6 M edges on a831d925, with the scenes in turn and one digest throughout. The machine had 32 cores, and the load is given in brackets.
+
+| Seconds | | | |
+|---|---|---|---|
+| Calm | 8.4 (25) | 9.4 (18) | 11.9 (25) |
+| One machine off | 10.3 (22) | 10.2 (20) | 17.2 (30) |
+| Its link at 20 Mbit/s | 11.4 (20) | 11.0 (17) | 12.3 (25) |
+
+The first two pairs give **1.11 and 1.08, which is within the target of 1.15.** The third was spoilt by the load. The link was slow from the night's start each time.
+
 ## What stands in the way
 
 - On 192 real machines the last tenth of a step was a fifth of the night, and a slower core explained under a tenth of that. Serving the others took their cores more often.
