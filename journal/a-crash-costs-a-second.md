@@ -61,11 +61,26 @@ The fresh night's late losses are of 2f57ed43, and those in its stitch of f61ecf
 
 On Dask, new workers cost nothing more, 29 CPU seconds against 32, since every night there begins with empty disks. On a cluster of our own, a night of 1.8 M edges whose workers had all lost their cache took 23 CPU seconds against 20 and 21.
 
+## Five crashes on 32 workers
+
+That is the brief's hundred on 600, and the target is 1.3 times a calm night. `crashes --workers 32` ran on a busy machine of 32 cores, where calm nights differed by up to 1.7 times. Each ratio is to the mean of the calm nights beside it, and no fault changed a digest.
+
+| Scene | Edges | Load | Seconds | Calm | Ratio | Longest time in which no task began, s |
+|---|---|---|---|---|---|---|
+| Killed, and started again | 12.8 M | 75 to 90 | 32 | 30, 24 | 1.20 | 0.6 |
+| | 8 M | 140 to 180 | 36 | 26, 43 | 1.05 | 1.1 |
+| | 8 M | 130 to 180 | 45 | 43, 30 | 1.23 | 1.5 |
+| Silent for good, before | 12.8 M | 60 to 90 | 210 | 24 | **8.8** | 13.4 |
+| Silent for good, after | 8 M | 100 to 125 | 93 | 34 | **2.7** | 4.9 |
+| | 8 M | 110 to 150 | 90 | 30, 35 | **2.8** | 5.2 |
+
+Scratch whose two holders were both silent was awaited for 15 s by its reader, and twice as long again by the driver, each time that it happened. Both now give it up once those machines miss a ping that most others answer, as they did for the cache.
+The driver then looks for all else that only they had. If half are silent it may be we who are cut off, and the old patience holds.
+
 ## What stands in the way
 
-- **Five crashes on 32 workers were not measured.** `crashes --workers 32 --edges-each 4e5 silent:5 calm kill:5` passed its limit of 110 s with and without the pings, and printed nothing. Its nodes outlived it, which spoilt the repeats. It now prints what it has, and ends them.
-  It may merely need longer. But by the code, scratch whose two holders are both silent is awaited for 15 s by its reader, and as long again by the driver's audit, before it is made again. Five silent machines may well meet that.
-
+- **Five machines that stay silent miss the target.** What is left is mostly work that is done again: 4,600 to 4,900 attempts against 3,200. Two of them had both copies of a part of last night's cache, and the loss of any part makes the night begin again and read all its input.
+  Reading only that part's rows again would need the index to be made for some shards alone.
 - Half a second is two ticks to grow suspicious and three for the ping. One lost packet takes 0.2 s, so it cannot be much shorter.
 - A silent leader takes 2.7 s to be sure of. A killed one that also led etcd waits for etcd's election.
 - A machine that returns wins or loses its races like any other, and the winner then waits up to 5 s for the loser.

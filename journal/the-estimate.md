@@ -125,23 +125,24 @@ The old constant priced 192 machines at a sixth of their time, and its disk assu
 |---|---|---|
 | A million edges to compute | 12.7 | 6.4 |
 | As many to move, on a fleet | 1.8 | 3.9 |
-| A pair of a partition and a machine, which make requests in every exchange | 0.51 | 0.42 |
+| A pair of a partition and a machine, which make requests in every exchange | 0.49 | 0.42 |
 
 The links' time is added by arithmetic, for 650 and 275 bytes an edge. No run here had a capped link.
 
 | Edges | Fleet | Fresh, s: measured; fitted; fitted without this row | Continued |
 |---|---|---|---|
 | 88 M | 1 × 32 cores | 40; 40; 25 | 23; 23; 19 |
-| 645 M | 8 × 2 | 761; 695; 640 | It stalled |
-| 665 M | 12 × 2 | 463; 499; 544 | 358; 358; 255 |
-| 1.3 B | 192 × 1 | 369; 367; nonsense | 293; 293; 676 |
+| 645 M | 8 × 2 | 761; 694; 639 | It stalled |
+| 665 M | 12 × 2 | 463; 498; 540 | 358; 358; 255 |
+| 1.3 B | 192 × 1 | 369; 356; 341 | 293; 293; 676 |
+| 10.1 B | 250 × 2 | 792; 818; 839 | None was calm |
 
-**That is a fit, and no test of it.** Three continued nights settle three rates exactly, and the cost of a pair rests on one run. Older versions' fresh nights on machines of four cores took about 0.6 of what it gives, so it warns beyond two.
+The last row came after the model was built, and its 839 was a prediction. **For continued nights there is no such test,** since three of them settle three rates exactly. Older versions' fresh nights on machines of four cores took about 0.6 of what it gives, so it warns beyond two.
 
 | The target's fleets, for 40 B edges at 1 Gbit/s | Target | A continued night | A fresh one | Disk on each |
 |---|---|---|---|---|
-| 600 × 8 cores | 2 minutes | 11 | 17 | 63 GB |
-| 50 × 4 | 20 minutes | 78 | 135 | 756 GB |
+| 600 × 8 cores | 2 minutes | 11 | 16 | 63 GB |
+| 50 × 4 | 20 minutes | 78 | 134 | 756 GB |
 
 **Disk** is counted as if nothing gave way, and for a lake with UUIDs unless `--input-bytes` says otherwise.
 

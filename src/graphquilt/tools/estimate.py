@@ -41,6 +41,7 @@ MEASURED: Final = (
     Measured(645e6, 256, Fleet(8, 2, 8, 10), 761, None),
     Measured(665e6, 256, Fleet(12, 2, 8, 10), 463, 358),
     Measured(1.3e9, 512, Fleet(192, 1, 4, 10), 369, 293),
+    Measured(10.08e9, 2048, Fleet(250, 2, 8, 10), 792, None),
 )
 """See journal/the-estimate.md. No link was capped, and they count as 10 Gbit/s."""
 
