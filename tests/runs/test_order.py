@@ -67,7 +67,7 @@ def test_a_rollback_sticks_against_every_run_that_was_already_begun(nights, paus
     nights.writer(begun[-1]).conclude(End("failed", "interrupted", 1))
     pause(nights.roll_back)
     begun.append(nights.submit("slow"))
-    nights.submit("resumed")
+    begun[2] = nights.submit("resumed")  # It has a new snapshot, so its driver begins again too.
     assert [nights.complete(run) for run in begun] == ["held"] * 4
     assert nights.current == "good"
     nights.publish("after")
