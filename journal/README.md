@@ -112,6 +112,7 @@ The tables below list every entry. Entries stay as they were written, so the old
 | [What the shards must still do](what-the-shards-must-still-do.md) | Why the survey and the stamps still cover the whole graph, and what cheaper keys gained |
 | [Reading the kept arcs once](reading-the-kept-arcs-once.md) | Fewer steps and second copies before training, and why the cut does not lag |
 | [What the new night costs](what-the-new-night-costs.md) | CPU time, bytes and slow links beside e68a9a18, and the targets that were missed |
+| [Quality after the new night](quality-after-the-new-night.md) | The floors, the peers, and a month of nights beside e68a9a18 |
 | [Copies and fixed costs](copies-and-fixed-costs.md) | Why a fresh night ran out of memory, what a profile still gave, and what a request costs |
 | [A refresh takes over what is unchanged](a-refresh-takes-over-what-is-unchanged.md) | A borrowed cache, an inherited score, a day of refreshes, and nights on slow links |
 | [How bytes move between workers and storage nodes](storage-transport.md) | The storage protocol, and HTTP libraries against our own code |

@@ -12,7 +12,7 @@ import numpy as np
 from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.tasks import Result, Task
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, U8
+from graphquilt.kernels.columns import F32
 from graphquilt.kernels.linalg import multiply, row_dots, svd, unit
 from graphquilt.method import gate, starts, training
 from graphquilt.method.model import Model
@@ -80,8 +80,9 @@ def _scramble() -> AbstractContextManager[Any]:
 def _from_spoiled_last_night(spoil: Callable[[F32], F32]) -> Damage:
     start = starts.from_frame
 
-    def spoiling(piece: Subgraph, last_night: U8, seed: int, **rest: Any) -> starts.Trainee:
-        return start(piece, quantization.encode(spoil(quantization.decode(last_night))), seed, **rest)
+    def spoiling(piece: Subgraph, seed: int, **rest: Any) -> starts.Trainee:
+        spoiled = fixed_point.table_of(spoil(fixed_point.as_floats(piece.last_night)))
+        return start(replace(piece, last_night=spoiled), seed, **rest)
 
     return lambda: mock.patch.object(starts, "from_frame", spoiling)
 
