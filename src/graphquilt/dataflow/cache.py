@@ -1,10 +1,12 @@
 """The blobs that a run leaves for the next one, to spare it work. No published bit depends on them.
 
 They are the outputs that are marked `Cached`, and the copies of the input's files. One blob, the *index*,
-names them all. It has a section for each, so a task reads only its own.
+names them all. It has a section for each, so a task reads only its own. It also names a *list* of each
+output's blobs, since its two stores could not give thousands of sections to each of thousands of tasks.
 """
 
 import json
+import zlib
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate, chain, pairwise
@@ -14,6 +16,8 @@ from graphquilt.dataflow.tasks import Result, Step, Task
 from graphquilt.errors import BlobLostError
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.formats import SPARE
+
+_LIST = ".list"
 
 
 def write_index(
@@ -31,6 +35,9 @@ def write_index(
     }
     if not named:
         return None
+    for name, refs in list(named.items()):
+        if len(refs) > 1 and not refs[0].space.endswith(SPARE):
+            named[name + _LIST] = [blobs.put_sections(space, [zlib.compress(json.dumps(refs).encode())])]
     bounds = dict(zip(named, pairwise(accumulate(map(len, named.values()), initial=1)), strict=True))
     return blobs.put_sections(
         space, [json.dumps(each).encode() for each in chain([bounds], *named.values(), copies)]
@@ -69,7 +76,12 @@ def left_by_all(task: Task, output: str) -> list[BlobRef]:
     """The blobs of every task, as for a shuffle."""
     assert task.spec.cache is not None
     index = task.spec.cache.index
-    return _read(task.blobs, index, contents(task.blobs, index)[output])
+    sections = contents(task.blobs, index)
+    if output + _LIST not in sections:
+        return _read(task.blobs, index, sections[output])
+    [its_list] = _read(task.blobs, index, sections[output + _LIST])
+    [packed] = task.blobs.read_sections([(its_list, 0)])
+    return [BlobRef(*each) for each in json.loads(zlib.decompress(packed))]
 
 
 def outputs(blobs: Blobs, index: BlobRef) -> list[BlobRef]:
