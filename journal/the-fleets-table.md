@@ -223,3 +223,7 @@ So a fleet that must outlast two lost disks needs room for a fresh night beside 
 
 **Why not the full size.** Its fresh night alone [took 510 core-hours](the-full-size.md) with two copies, and we had 985 for three nights. At 600 bytes an edge it also needs 1,000 of these disks.
 250 machines are the most whose network keeps every link open, and they hold a quarter of it.
+
+### Does the cache work at this size?
+
+**The question.** Both continued nights lost their cache and read all their input, for causes that are now mended. Only these machines can show whether that is so. So we keep them for one more night, with crashes and a reader.
