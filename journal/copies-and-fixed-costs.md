@@ -1,7 +1,7 @@
 # Copies, fixed costs, and the memory of `number`
 
 Three things were wrong with [the new night](what-the-new-night-costs.md): it took 0.44 of the old CPU time and not 0.35, a task had been killed for want of memory, and [a fleet](the-fleets-table.md) stood idle for 16 s at its start.
-No change here alters a stored byte. **The first aim is still missed.** All figures are from a Xeon with a load of 40 to 110, unless they are the fleet's.
+No change here alters a stored byte. **The first aim is still missed, at 0.41.** All figures are from a Xeon with a load of 40 to 110, unless they are the fleet's.
 
 ## The task that was killed
 

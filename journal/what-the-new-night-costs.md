@@ -1,16 +1,16 @@
 # What the new night costs
 
-The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.44 of the CPU time, and sends 0.75 of the bytes.** The fresh night and the hour met their targets, and the usual night did not.
+The aim was a night at a third of e68a9a18's CPU time and bytes. **It takes 0.41 of the CPU time, and sends 0.75 of the bytes.** The hour met its target, the usual night did not, and the fresh night now just misses it.
 
 | Over e68a9a18's | Target | Measured |
 |---|---|---|
-| The third night's CPU time | 0.35 | 0.44 |
-| A fresh night's CPU time | 0.85 | 0.83 |
+| The third night's CPU time | 0.35 | 0.41 |
+| A fresh night's CPU time | 0.85 | 0.87 |
 | An hour by `--incremental`, over the old night | 0.03 | 0.004 |
 | The third night's bytes, where the workers are the stores | 0.3 | 0.75 |
 | The third night's wall time on slow links | 0.35 | 0.80 |
 
-The new version is acd9ba1e. The two took turns, three times each, on an otherwise idle AMD EPYC of 32 virtual cores. Each had run a small lake beforehand, to compile its kernels, and no run was discarded.
+The new version is 15145030 for the CPU time, and acd9ba1e for the rest. The two took turns, three times each, on an otherwise idle AMD EPYC of 32 virtual cores. Each had run a small lake beforehand, to compile its kernels, and no run was discarded.
 A cell has the three runs in their order, with the median in bold. Ratios are of medians. Barriers, bytes with separate stores, and the mean of nights 2 to 31 were not measured this time.
 
 ## CPU time
@@ -19,26 +19,29 @@ The lake of 88 M rows and the commands are those of [the earlier measurement](#t
 
 | | e68a9a18 | New | Ratio |
 |---|---|---|---|
-| Fresh, CPU s | 1097, **981**, 926 | 850, 800, **817** | 0.83 |
-| Second, CPU s | 949, **880**, 855 | 426, **412**, 409 | 0.47 |
-| Third, CPU s | 855, 816, **818** | 368, **360**, 355 | 0.44 |
-| The hour, CPU s | 591, 567, **588** | **3.5**, 3.5, 3.4 | 0.006 |
-| Fresh, wall s | 57.3, **45.7**, 43.0 | 41.4, 38.8, **39.8** | 0.87 |
-| Second, wall s | 41.6, **37.4**, 37.2 | 23.1, **22.6**, 22.0 | 0.60 |
-| Third, wall s | 38.1, **35.9**, 35.9 | 22.0, 21.7, **21.9** | 0.61 |
-| The hour, wall s | 29.4, 27.8, **28.6** | **3.5**, 3.6, 3.5 | 0.12 |
+| Fresh, CPU s | 1112, **954**, 948 | 850, **831**, 829 | 0.87 |
+| Second, CPU s | 1025, 917, **948** | **400**, 394, 403 | 0.42 |
+| Third, CPU s | 933, 839, **853** | **349**, 331, 352 | 0.41 |
+| The hour, CPU s | 635, 599, **616** | **3.6**, 3.4, 3.7 | 0.006 |
+| Fresh, wall s | 52.4, **44.9**, 44.6 | 41.8, 39.7, **40.0** | 0.89 |
+| Second, wall s | **47.6**, 45.4, 48.2 | 29.8, 21.5, **22.6** | 0.47 |
+| Third, wall s | 43.6, 37.3, **37.8** | **20.9**, 20.5, 21.8 | 0.55 |
+| The hour, wall s | 31.7, 29.7, **30.8** | **3.6**, 3.4, 3.7 | 0.12 |
 | The third night's own recall, in every run | .2315 | .2319 | 1.00 |
 
-The fresh night's margin is thin: its three pairs give 0.77, 0.82 and 0.88, and the host was busy during the first old run.
+The host was busy during the first old run. The fresh night's three pairs give 0.76, 0.87 and 0.87, and the third night's 0.37, 0.39 and 0.41.
+
+Before [the last changes](copies-and-fixed-costs.md), acd9ba1e gave 0.44 for the third night (368, **360** and 355 s against 855, 816 and **818**) and 0.83 for the fresh one (850, 800 and **817** against 1097, **981** and 926).
+Those runs were at another time, and the old version itself differs by 3% to 4% between the two sets. So neither the gain nor the loss is much beyond the noise.
 
 | Median CPU s | Index | Cut | Pack | Train | Stitch | Publish |
 |---|---|---|---|---|---|---|
-| Third, e68a9a18 | 125 | 18 | 65 | 30 | 412 | 145 |
-| Third, new | 81 | 3 | 69 | 18 | 99 | 66 |
-| Fresh, e68a9a18 | 366 | 37 | 65 | 63 | 271 | 137 |
-| Fresh, new | 329 | 33 | 57 | 54 | 244 | 60 |
+| Third, e68a9a18 | 135 | 19 | 69 | 31 | 422 | 146 |
+| Third, new | 76 | 3 | 63 | 17 | 98 | 63 |
+| Fresh, e68a9a18 | 361 | 37 | 64 | 59 | 262 | 134 |
+| Fresh, new | 344 | 33 | 58 | 57 | 243 | 58 |
 
-The third night takes 4.1 µs a row, where the old one took 9.3. That is nearly four times the limit of 1.1 that is estimated below. The target needs 74 s less, and packing has gained nothing yet.
+The third night takes 4.0 µs a row, where the old one took 9.7. That is 3.6 times the limit of 1.1 that is estimated below. The target needs 50 s less, and [the profile is flat](copies-and-fixed-costs.md#where-a-nights-cpu-time-goes).
 
 ## Bytes, and slow links
 
