@@ -29,8 +29,8 @@ from tests.following.shop import MARKETS, QUIETLY, eventually, purchases, trade
 from tests.inputs.reading import upload
 
 GONE = [f"s-{name}-0c5e1d7a9b" for name in ("ann", "bob", "eve")]
-SWEEPING_SECONDS = 900
-"""A cluster's leader sweeps after the command has returned, and rests fifty times as long as that took."""
+SWEEPING_SECONDS = 120
+"""A cluster's leader sweeps after the command has returned."""
 
 
 class Erasing(Team):

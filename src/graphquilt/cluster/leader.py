@@ -92,7 +92,7 @@ class Leader:
             Drains(self._fleet, (node.name for node in workers)).start(jobs)
             jobs.repeat(self._export, 2 * POLL_SECONDS)
             self._upkeep.start(jobs)
-            jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.02)
+            jobs.repeat(self._clean_up, CLEAN_UP_SECONDS, share=0.2)
             jobs.repeat(self._follow_the_workers, VERSION_SECONDS)
             jobs.repeat(self._measure, MEASURE_SECONDS)
             jobs.repeat(run_metrics.refresh, RUN_METRICS_SECONDS, share=0.1)
