@@ -4,7 +4,10 @@ Each ran its `edges` as `night`, with `--partitions 1`. Two more files came by `
 then stored them as `shop`, and wrote each run to `exports`.
 """
 
+import shutil
 import tarfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -13,22 +16,53 @@ from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
+from graphquilt.cluster import local
+from graphquilt.home import Home
+from graphquilt.home.setup import create_cluster
 from graphquilt.published.scan import vectors_of
 from graphquilt.storage.bucket import Bucket, in_parallel
+from tests.local_cluster import LocalCluster
 
 RUNS = ("night", "refresh-1", "refresh-2")
 
 
+def extract(name: str, folder: Path) -> None:
+    with tarfile.open(Path(__file__).parent / "fixtures" / name) as archive:
+        archive.extractall(folder, filter="data")
+
+
+def upload(folder: Path, url: str) -> str:
+    objects, files = Bucket(url), list(filter(Path.is_file, folder.rglob("*")))
+    in_parallel(lambda file: objects.put(str(file.relative_to(folder)), file.read_bytes()), files)
+    return url
+
+
+@contextmanager
+def unpacked_cluster(name: str, folder: Path) -> Iterator[LocalCluster]:
+    """One of four stores, with new keys and ports. It is not started."""
+    extract(name, folder)
+    names = sorted(path.name for path in (folder / "nodes").iterdir())
+    here = {"host": local.LOOPBACK, "listen": local.LOOPBACK, "slots": 1}
+    nodes = [
+        {"name": name, "roles": [name.partition("-")[0]], "port": port, **here}
+        for name, port in zip(names, local.take_base_ports(len(names)), strict=True)
+    ]
+    create_cluster(home := Home(folder), nodes)
+    home.founding_token.unlink()
+    cluster = LocalCluster(folder, workers=2, stores=4)
+    try:
+        yield cluster
+    finally:
+        cluster.down()
+        shutil.rmtree(folder / "nodes")
+
+
 def unpack(folder: Path, bucket: str | None = None) -> tuple[str, Path]:
     """The home, which is put in the `bucket` if there is one, and the folder with its edges and exports."""
-    with tarfile.open(Path(__file__).parent / "fixtures/homes-0.4-late.tar.xz") as archive:
-        archive.extractall(folder, filter="data")
+    extract("homes-0.4-late.tar.xz", folder)
     if not bucket:
         return str(folder / "folder/home"), folder / "folder"
-    top, objects = folder / "bucket/home", Bucket(bucket)
-    files = list(filter(Path.is_file, top.rglob("*")))
-    in_parallel(lambda file: objects.put(str(file.relative_to(top)), file.read_bytes()), files)
-    return bucket, top.parent
+    return upload(folder / "bucket/home", bucket), folder / "bucket"
 
 
 def upgraded(folder: Path, bucket: str | None = None) -> tuple[str, Path]:
@@ -39,8 +73,7 @@ def upgraded(folder: Path, bucket: str | None = None) -> tuple[str, Path]:
 
 def extract_upgraded(fixture: str, folder: Path, home: str = ".") -> Path:
     """The `home` within another fixture."""
-    with tarfile.open(Path(__file__).parent / f"fixtures/{fixture}.tar.xz") as archive:
-        archive.extractall(folder, filter="data")
+    extract(f"{fixture}.tar.xz", folder)
     command(folder / home, "upgrade")
     return folder / home
 

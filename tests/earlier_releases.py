@@ -7,7 +7,14 @@ from pathlib import Path
 
 import pytest
 
-COMMITS = {"0.2": "2985486", "0.3": "3bd8dba", "0.4": "6f955a3", "0.4-late": "9a4aec29", "0.5": "e68a9a18"}
+COMMITS = {
+    "0.2": "2985486",
+    "0.3": "3bd8dba",
+    "0.4": "6f955a3",
+    "0.4-late": "9a4aec29",
+    "0.5": "e68a9a18",
+    "0.6": "f82213be",
+}
 
 
 class Release:

@@ -15,12 +15,11 @@ from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Lease, barrier
 from graphquilt.storage.catalog.holds import Holds
 from tests import earlier_homes
-from tests.earlier_homes import assert_whole, command
+from tests.earlier_homes import assert_whole, command, extract, upload
 from tests.earlier_releases import Release
 from tests.export.test_rollbacks import before_the_mark
 from tests.runs.commands import Commands
 from tests.runs.test_backups import contents, delete_all
-from tests.runs.test_homes_of_0_5 import extract, upload
 
 OPEN_CLIENT = """
 import sys

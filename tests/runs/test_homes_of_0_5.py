@@ -8,7 +8,6 @@ The cluster had retired `night-1`, and its keys are left out. `later` has the re
 
 import json
 import shutil
-import tarfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -17,26 +16,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt.cluster import local
-from graphquilt.home import Home
-from graphquilt.home.setup import create_cluster
-from graphquilt.storage.bucket import Bucket, in_parallel
-from tests.earlier_homes import command
+from tests.earlier_homes import command, extract, unpacked_cluster, upload
 from tests.local_cluster import LocalCluster
 
-FIXTURES = Path(__file__).parents[1] / "fixtures"
 RUNS = ("night-1", "night-2", "rejected", "refresh-1", "refresh-2")
-
-
-def extract(name: str, folder: Path) -> None:
-    with tarfile.open(FIXTURES / name) as archive:
-        archive.extractall(folder, filter="data")
-
-
-def upload(folder: Path, url: str) -> str:
-    objects, files = Bucket(url), list(filter(Path.is_file, folder.rglob("*")))
-    in_parallel(lambda file: objects.put(str(file.relative_to(folder)), file.read_bytes()), files)
-    return url
 
 
 def exported(beside: Path, run_id: str) -> dict[str, tuple[list, np.ndarray]]:
@@ -110,19 +93,8 @@ def test_a_backup_by_0_5_is_restored_whole_and_continued(stored):
 
 @pytest.fixture
 def cluster_of_0_5(tmp_path: Path) -> Iterator[LocalCluster]:
-    extract("cluster-0.5.tar.xz", tmp_path)
-    names = sorted(path.name for path in (tmp_path / "nodes").iterdir())
-    here = {"host": local.LOOPBACK, "listen": local.LOOPBACK, "slots": 1}
-    nodes = [
-        {"name": name, "roles": [name.partition("-")[0]], "port": port, **here}
-        for name, port in zip(names, local.take_base_ports(len(names)), strict=True)
-    ]
-    create_cluster(home := Home(tmp_path), nodes)
-    home.founding_token.unlink()
-    cluster = LocalCluster(tmp_path, workers=2, stores=4)
-    yield cluster
-    cluster.down()
-    shutil.rmtree(tmp_path / "nodes")
+    with unpacked_cluster("cluster-0.5.tar.xz", tmp_path) as cluster:
+        yield cluster
 
 
 def test_a_cluster_of_0_5_opens_whole_and_is_continued_and_restored(cluster_of_0_5):

@@ -6,10 +6,10 @@ import pytest
 
 import graphquilt
 from support.services import flip_byte
+from tests.earlier_homes import extract
 from tests.export.test_changed_since import check_changes
 from tests.published_steps import current_rows, step
 from tests.runs.test_cache import command, file_of
-from tests.runs.test_homes_of_0_5 import extract
 
 
 def night(home, number):
