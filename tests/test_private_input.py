@@ -2,6 +2,7 @@
 
 import base64
 import gzip
+import json
 import os
 import random
 import stat
@@ -25,7 +26,7 @@ from graphquilt.inputs.snapshot import read_rows, take_snapshot
 from graphquilt.runs.backups import back_up, restore
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
-from tests.earlier_homes import command
+from tests.earlier_homes import command, extract
 from tests.earlier_releases import Release
 from tests.inputs.reading import all_rows
 
@@ -171,6 +172,47 @@ def test_a_new_home_is_closed_and_its_input_opens_only_to_those_who_may_write(tm
     assert input_among(open_to(shared, stat.S_IRWXG))
     assert not input_among(for_all := open_to(shared, stat.S_IRWXO))
     assert set(shared.glob("blobs/*-publish/*")) < set(for_all)
+
+
+def assert_only_answers_are_open(home: Path) -> None:
+    needed = set()
+    for listed in json.loads(command(home, "runs", "--json"))["runs"]:
+        with graphquilt.open(home, listed["run_id"]) as run:
+            shards, parts = run.manifest.shards, run.manifest.parts
+        needed |= {ref for shard in shards for ref in (shard.keys, shard.degrees, shard.popularity)}
+        needed |= {
+            ref for part in parts for ref in (part.nodes, part.vectors, part.queries, part.memory_rows)
+        }
+    blobs = [path for path in home.glob("**/blobs/run-*/*") if not path.parent.name.endswith("-overlay")]
+    for_all = {path for path in blobs if path.stat().st_mode & stat.S_IROTH}
+    others = {path for path in for_all if path.name not in {ref.digest for ref in needed if ref}}
+    assert {path.parent.name.rpartition("-")[2] for path in others} == {"write_manifest"}
+    assert len(for_all) > len(others)
+
+
+@pytest.mark.usefixtures("usual_umask")
+def test_a_shared_home_opens_only_the_blobs_that_answers_are_made_from(tmp_path):
+    extract("homes-0.6.tar.xz", tmp_path)
+    graphquilt.embed(tmp_path / "folder/lake", home=tmp_path / "new", partitions=2).close()
+    assert_only_answers_are_open(tmp_path / "new")
+
+
+@pytest.mark.parametrize("way", ["run", "upgrade", "backup", "restore"])
+@pytest.mark.usefixtures("usual_umask")
+def test_what_0_6_left_open_is_closed(tmp_path, way):
+    extract("homes-0.6.tar.xz", tmp_path)
+    home, copy = tmp_path / "folder/home", tmp_path / "copy"
+    assert any(path.stat().st_mode & stat.S_IROTH for path in home.glob("blobs/*-check_stamps/*"))
+    match way:
+        case "run":
+            command(home, "run", tmp_path / "folder/lake", "--partitions", 2, "--no-promote")
+        case "upgrade":
+            command(home, "upgrade")
+        case "backup":
+            command(home, "backup", copy)
+        case "restore":
+            command(copy, "restore", tmp_path / "folder/backup")
+    assert_only_answers_are_open(copy if copy.exists() else home)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")

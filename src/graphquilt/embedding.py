@@ -24,6 +24,7 @@ from graphquilt.inputs.files import CHANGED, GONE
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import forgetting
+from graphquilt.runs.closing import close_to_readers
 from graphquilt.runs.copies import SNAPSHOT_LOST, warn_of_missing_extras
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.records import ExportStatus
@@ -100,6 +101,7 @@ def carried_out(
             stack.callback(caller.turns.withdraw)
             caller.start_workers(request.run_id)
         load_pipeline()
+        once_reached(partial(close_to_readers, ledger, blobs), request.deadline)
 
         on_full_disk = None
         if caller:  # An interrupted run may hold the space that our snapshot needs.

@@ -88,10 +88,14 @@ def upgrade(home: HomeOption) -> None:
     """Bring a home of 0.4 or earlier up to date, and shut earlier releases out. Stop all of theirs first."""
     from graphquilt.cluster import upgrades
     from graphquilt.embedding import once_reached
+    from graphquilt.runs.closing import close_to_readers
 
     if not home.exists():
         raise UsageError(f"there is no home at {home.location}")
     was_old = upgrades.upgrade(home) if home.cluster else once_reached(home.storage.upgrade, PATIENCE_SECONDS)
+    if not home.cluster:
+        with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
+            close_to_readers(ledger, blobs)
     require_noted_end(home, "upgrade")
     echo(f"Upgraded {home.location}." if was_old else f"{home.location} is up to date.")
 

@@ -167,10 +167,11 @@ class OwnStorage:
 
     def require_readable(self) -> None:
         """For a command that reads every blob, and must not take one that is closed to us for a lost one."""
-        from graphquilt.storage.formats import holds_input, is_scratch
+        from graphquilt.storage.formats import is_for_readers, is_scratch
 
-        spaces = [] if self._bucket else filterfalse(is_scratch, filter(holds_input, self.blobs().spaces()))
-        for path in (path for space in spaces for path in Path(self.root, "blobs", space).glob("*")):
+        spaces = [] if self._bucket else filterfalse(is_for_readers, self.blobs().spaces())
+        precious = filterfalse(is_scratch, spaces)
+        for path in (path for space in precious for path in Path(self.root, "blobs", space).glob("*")):
             if not os.access(path, os.R_OK, effective_ids=True) and path.exists():
                 raise AccessDeniedError(
                     f"{path} holds input, which only those who may write to the home can read: "

@@ -184,6 +184,13 @@ class Manifest(Frozen):
         return [*self.cells, *self.cell_lists, *(value for value in values if isinstance(value, BlobRef))]
 
     @property
+    def for_the_next_night(self) -> set[BlobRef]:
+        """The blobs that no answer needs. Some give rows of the input away."""
+        of_shards = [ref for shard in self.shards for ref in (shard.signatures, shard.stamps)]
+        of_parts = [ref for part in self.parts for ref in (part.memory, part.memory_rows)]
+        return {ref for ref in (self.row_sample, self.unseen, *of_shards, *of_parts) if ref}
+
+    @property
     def has_queries(self) -> bool:
         return self.shards[0].popularity is not None
 

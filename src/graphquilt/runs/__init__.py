@@ -25,6 +25,7 @@ Its data is looked after:
 
 retention          what is deleted, and when; `cancelling` and `keepers` do that for a cancelled run
 unknown            what is kept although the catalog does not know it
+closing            what users who may only read a folder are kept from
 erasing            what may still hold an erased node
 copies             whether blobs have all their copies, and what is lost
 backups            copying a home, and restoring one; `noted_end` lets a plain copy be checked

@@ -22,6 +22,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import sharing
+from graphquilt.runs.closing import close_to_readers
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import restores
 from graphquilt.runs.ledger import Ledger
@@ -241,6 +242,7 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
     state.entries.pop(_LACKED_KEY, None)
     if lacked := sorted(missing - needed):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
+    close_to_readers(ledger, copies)
     restores.before_the_switch(state, replaced)
     log.begin_with(state)
     current = ledger.current()

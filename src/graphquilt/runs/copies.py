@@ -19,6 +19,7 @@ from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs import sharing, steps, unknown
+from graphquilt.runs.closing import meant_for_us
 from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
@@ -93,6 +94,7 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 def _verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]) -> Verdict:
     of_steps = steps.blobs_up_to(blobs, run.step) if run.step else []
     kept = _lasting(ledger, blobs, run) + [ref for ref in of_steps if ref.space != run.step_input_space]
+    kept = meant_for_us(blobs, run, kept)
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
     of_snapshot = _problems(blobs, snapshot, absent)

@@ -191,12 +191,5 @@ class RunWatcher(Watcher[Run]):
 
 
 def _needed(run: Run) -> set[BlobRef]:
-    """The blobs that an answer may take. The others are for the next night."""
-    manifest = run.manifest
-    unread = {
-        manifest.row_sample,
-        manifest.unseen,
-        *(ref for shard in manifest.shards for ref in (shard.signatures, shard.stamps)),
-        *(ref for part in manifest.parts for ref in (part.memory, part.memory_rows)),
-    }
-    return {ref for ref in manifest.refs if ref not in unread}
+    """The blobs that an answer may take."""
+    return set(run.manifest.refs) - run.manifest.for_the_next_night

@@ -48,11 +48,10 @@ def is_scratch(space: str) -> bool:
     return space.endswith(SCRATCH)
 
 
-def holds_input(space: str) -> bool:
-    """Whether it has a stored graph, a snapshot, scratch, a cache or steps' rows. Readers need none."""
-    return bool(re.fullmatch(r"graph-.*|run-[0-9a-f]+(\.\d+)?", space)) or space.endswith(
-        (SCRATCH, FOR_NEXT_RUN, STEP_INPUT)
-    )
+def is_for_readers(space: str) -> bool:
+    """Whether it may have a blob that a reader of a run needs. Any other may give rows of the input away."""
+    steps = "publish|write_directory|write_manifest|divide"  # Up to 0.4 the last of them wrote the cells.
+    return bool(re.fullmatch(rf"run-[0-9a-f]+(-({steps})|{OVERLAY})", space))
 
 
 def copies_wanted(space: str, usual: int) -> int:

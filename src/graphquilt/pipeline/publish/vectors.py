@@ -156,6 +156,9 @@ def write_directory(
         keys=put(buckets.of_entries(entries)),
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
-        # The two empty sections served the refreshes of 0.5.
-        signatures=put([signed.signatures, signed.checksums, imprints.to_bytes()]),
+        signatures=task.blobs.put_sections(
+            task.space + "-signatures",  # They tell a node's neighbours, so this space is not for readers.
+            [signed.signatures, signed.checksums, imprints.to_bytes()],
+            task.index,
+        ),
     )

@@ -15,6 +15,7 @@ on a worker and is never synced to the disk. Every other blob is *precious*.
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Protocol
 
 import numpy as np
@@ -93,6 +94,11 @@ class Blobs(Protocol):
 
         Nothing is deleted if the catalog that `decided_by` read has been replaced or restored since.
         """
+
+    @property
+    def folder(self) -> Path | None:
+        """Where they all lie, if that is one folder of this machine."""
+        return None
 
     def require_swept(self) -> None:
         """Raise if a sweep has left blobs in a folder for lack of rights. A sweep itself goes on."""

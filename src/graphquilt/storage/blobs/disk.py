@@ -25,7 +25,7 @@ from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, hash_of, holds_input, is_scratch
+from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, hash_of, is_for_readers, is_scratch
 from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -170,8 +170,8 @@ class Disk:
         mode = 0o600 if self._is_private and not durable else 0o666
         try:
             with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-                if not self._is_private and holds_input(space):
-                    _keep_for_writers(file.fileno(), self.root)
+                if not (self._is_private or is_for_readers(space)):
+                    keep_for_writers(file.fileno(), self.root)
                 for chunk in chunks:
                     self._check_room(chunk.nbytes)
                     file.write(chunk)
@@ -370,7 +370,7 @@ def _move(draft: Path, target: Path, *, is_shared: bool) -> bool:
     return True
 
 
-def _keep_for_writers(file: int, root: Path) -> None:
+def keep_for_writers(file: int, root: Path) -> None:
     """Close a blob to those who may only read the home."""
     with suppress(OSError):  # Some file systems have no modes.
         model = root.stat()
