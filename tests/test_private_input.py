@@ -24,8 +24,10 @@ from graphquilt.inputs import files
 from graphquilt.inputs.rows import read_split
 from graphquilt.inputs.snapshot import read_rows, take_snapshot
 from graphquilt.runs.backups import back_up, restore
+from graphquilt.runs.records import PUBLISHING_STEPS, RunRecord
 from graphquilt.settings import InputSettings
 from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.formats import is_for_readers
 from tests.earlier_homes import command, extract
 from tests.earlier_releases import Release
 from tests.inputs.reading import all_rows
@@ -195,6 +197,14 @@ def test_a_shared_home_opens_only_the_blobs_that_answers_are_made_from(tmp_path)
     extract("homes-0.6.tar.xz", tmp_path)
     graphquilt.embed(tmp_path / "folder/lake", home=tmp_path / "new", partitions=2).close()
     assert_only_answers_are_open(tmp_path / "new")
+
+
+@pytest.mark.parametrize("restarts", [0, 2])
+@pytest.mark.parametrize("drafts", [0, 1])
+def test_a_run_that_has_begun_again_is_as_open_as_any(restarts, drafts):
+    run = RunRecord.model_construct(space="run-0a", restarts=restarts, drafts_given_up=drafts)
+    assert all(is_for_readers(run.space_of(step)) for step in (*PUBLISHING_STEPS, "write_manifest"))
+    assert not any(is_for_readers(run.space_of(step)) for step in ("check_stamps", "train", "last_stitch"))
 
 
 @pytest.mark.parametrize("way", ["run", "upgrade", "backup", "restore"])

@@ -51,7 +51,7 @@ def is_scratch(space: str) -> bool:
 def is_for_readers(space: str) -> bool:
     """Whether it may have a blob that a reader of a run needs. Any other may give rows of the input away."""
     steps = "publish|write_directory|write_manifest|divide"  # Up to 0.4 the last of them wrote the cells.
-    return bool(re.fullmatch(rf"run-[0-9a-f]+(-({steps})|{OVERLAY})", space))
+    return bool(re.fullmatch(rf"run-[0-9a-f]+((-\d+)?-({steps})(-\d+)?|{OVERLAY})", space))
 
 
 def copies_wanted(space: str, usual: int) -> int:
