@@ -143,3 +143,11 @@ def test_mistakes_are_named(tmp_path):
         ):
             answer = client.post("/v1/recommend", json=body | more)
             assert answer.status_code == 400 and complaint in answer.json()["error"]
+
+
+def test_strings_that_differ_only_as_numbers_would_not_stay_apart(tmp_path):
+    home, file = tmp_path / "home", tmp_path / "catalogue.parquet"
+    publish(home, random_nodes(0, shopper=[1], product=[1, 2, 3]))
+    pd.DataFrame({"id": [1, 2, 3], "release": ["1.1", "1.10", "7.0"]}).to_parquet(file)
+    with serving(home, attributes={"product": file}) as client:
+        assert [offered(client, {"release": each}, ids=[1]) for each in (1.1, "1.10", 7)] == [[1], [2], [3]]

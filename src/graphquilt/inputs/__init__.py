@@ -4,9 +4,11 @@ The client takes a snapshot:
 
 tables         what the user may give as a graph
 sources        lists a table's files
+sieve          says what a listing may leave out, forgive or remember
 naming         tells data from markers, and refuses the folders that would be misread
 commits        leaves out the files that their writer has not committed, or has replaced
 table_formats  finds the files of Delta, Iceberg and tables in memory
+delta_log      checks a Delta log's own paths
 iceberg        opens an Iceberg table without obeying its properties
 iceberg_deletes reads its delete files
 deletions      records the rows that those have deleted without rewriting a file
@@ -32,7 +34,10 @@ Then each task reads its split:
 parquet, text  decode the two formats
 pages          starts in the middle of a large row group
 values         turns a column into ids, labels, weights, times or the values of an attribute
+declared_types gives it the type and the names that its table's log has for it
 conditions     finds the rows that meet a table's `where`
+conversions    refuses one that would round a number or drop a zone
+sql            parses and evaluates it
 erased         finds those of nodes that were erased
 rows           keeps the good rows, and counts the bad ones
 

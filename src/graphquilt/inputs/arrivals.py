@@ -151,6 +151,7 @@ class Arrivals:
         start, faults = self._times.since if self._lists_all else self.end, []
 
         def is_recent(name: str) -> bool:
+            name += "/"
             if is_quick and (period := period_in(name)) and period.latest < self._latest_folder - _HOUR:
                 return False
             return not self._is_following or self.end == math.inf or period_of(name).latest >= start
@@ -168,7 +169,7 @@ class Arrivals:
         keys = table_keys(listing.table for listing in listings)
         self._present = present = {
             key_of(keys[table], file): (table, file)
-            for table, _, passed_over, _ in listings
+            for table, _, passed_over, *_ in listings
             for file in table.files + passed_over
         }
         gone = {key for key in self._seen.keys() - present.keys() if is_recent(key[1])}

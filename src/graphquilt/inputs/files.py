@@ -39,6 +39,7 @@ from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.object_stores import is_object_url, locate, refusal, without_reply
 
 if TYPE_CHECKING:
+    import pyarrow as pa
     from obstore import ObjectMeta
 
 SECTION_BYTES = 1 << 18
@@ -61,6 +62,8 @@ NOTHING: Final[Mapping[Any, Any]] = MappingProxyType({})
 """There may be a million files, so what is kept for each has slots, and shares all that it can."""
 CHANGED: Final = "it has changed since the snapshot was taken"
 GONE: Final = "no such object"
+UNREADABLE: Final = "unreadable"
+"""The edition of a file of which nothing is known."""
 
 
 class ArchivedError(BadInputError):
@@ -186,6 +189,8 @@ class ColumnNames(NamedTuple):
     by_id: Mapping[int, str]
     """This is empty if the table does not go by `Metadata.field_ids`."""
     by_stored_name: Mapping[str, str]
+    declared: Mapping[str, "pa.Field"]
+    """By their present names: see `declared_types`."""
     defaults: tuple[tuple[str, object], ...] = ()
     """The value of each column that was added with one, in the files that are older."""
     ignores_case: bool = False
@@ -233,7 +238,7 @@ class SourceFile:
     stamped_at: str | None = None
     """If any write would change that, where it is. This is empty if the edition says so itself."""
     flaw: str = ""
-    """What is wrong with the write of which it is a part. All those parts have the same text."""
+    """What is wrong with it, or with the write of which it is a part. All those parts have the same text."""
     censor: Callable[[int, memoryview], memoryview] = lambda _, data: data
     """Turns its bytes from some offset on into those that a copy may have."""
 
@@ -249,6 +254,11 @@ class SourceFile:
     @classmethod
     def of_bytes(cls, name: str, holds: FileKind, data: memoryview) -> "SourceFile":
         return cls(name, holds, len(data), lambda start, stop: data[start:stop])
+
+    @classmethod
+    def unreadable(cls, name: str, holds: FileKind, flaw: str) -> "SourceFile":
+        name = name.encode(errors="replace").decode()
+        return replace(cls.of_bytes(name, holds, memoryview(b"")), edition=UNREADABLE, flaw=flaw)
 
 
 def format_suffix(name: str) -> str:

@@ -4,7 +4,11 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import pyarrow as pa
+
 from graphquilt.inputs import schema
+from graphquilt.inputs.conditions import paths_in
+from graphquilt.inputs.declared_types import narrowed
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import Metadata, PackedMetadata, SourceFile
 from graphquilt.inputs.splits import Declared
@@ -69,6 +73,18 @@ class BoundFile(NamedTuple):
             return ()
         fields = schema.fields_of(self.source, self.metadata, self.table.settings)
         return schema.tested_by(condition, self.source.name, fields)
+
+    @property
+    def declared(self) -> list[pa.Field]:
+        """As much as is read of the columns whose types matter, if its table has a log that gives those."""
+        if not (names := self.source.names):
+            return []
+        whole = [self.binding["dst"].name] if self.table.declared.is_attribute else []
+        paths = [*paths_in(self.table.condition_on(self.source)), *((name,) for name in whole)]
+        with schema.as_bad_input(self.source.name):
+            return [
+                narrowed(names.declared[name], paths) for name in dict.fromkeys(path[0] for path in paths)
+            ]
 
     @property
     def read_columns(self) -> set[str]:

@@ -9,24 +9,27 @@ import posixpath
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from datetime import date
 from pathlib import Path
 from typing import Any
 from uuid import UUID
 
+import pyarrow as pa
 import pyiceberg.catalog
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.manifest import DataFile, DataFileContent, ManifestEntry
-from pyiceberg.schema import Schema
+from pyiceberg.schema import Schema, index_by_id
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable, Table
+from pyiceberg.table.name_mapping import MappedField
 from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import EMPTY_DICT, Properties
 from pyiceberg.types import IntegerType, LongType, NestedField
 
+from graphquilt.inputs import declared_types
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.grouping import grouped
 
@@ -70,15 +73,35 @@ def folder_of(source: str, table: Table) -> str:
     return folder.removesuffix("/metadata")
 
 
-def ids_by_stored_name(table: Table) -> dict[str, int]:
-    """For files that have no field IDs. With no name mapping, only a name that had one meaning counts."""
+def stored_names(table: Table) -> dict[int, list[str]]:
+    """By field ID, for files without those. With no mapping, only a name that had one meaning counts."""
+
+    def mapped(fields: Iterable[MappedField]) -> Iterator[tuple[int, list[str]]]:
+        for field in fields:
+            yield from [(field.field_id or 0, field.names), *mapped(field.fields)]
+
     if (mapping := table.name_mapping()) is not None:
-        return {name: field.field_id for field in mapping if field.field_id for name in field.names}
+        return dict(mapped(mapping))
     meanings = {
-        (field.name, field.field_id) for schema in table.schemas().values() for field in schema.fields
+        (parent, field.name, field.field_id)
+        for schema in table.schemas().values()
+        for parent, kind in [
+            (0, schema),
+            *((at, each.field_type) for at, each in index_by_id(schema).items()),
+        ]
+        for field in getattr(kind, "fields", ())
     }
-    counts = Counter(name for name, _ in meanings)
-    return {name: field_id for name, field_id in meanings if counts[name] == 1}
+    counts = Counter(each[:2] for each in meanings)
+    return grouped((id_, name) for parent, name, id_ in sorted(meanings) if counts[parent, name] == 1)
+
+
+def declared_fields(schema: Schema, names: Mapping[int, list[str]]) -> dict[str, pa.Field]:
+    def notes_on(field: pa.Field) -> dict[bytes, str]:
+        own = schema.find_field(int(field.metadata[declared_types.FIELD_ID]))
+        default = _constant(own, own.initial_default) if own.field_type.is_primitive else None
+        return declared_types.notes(own.field_id, names.get(own.field_id, []), default)
+
+    return {each.name: declared_types.declared(each, notes_on) for each in schema.as_arrow()}
 
 
 def partition_values(table: Table, file: DataFile, schema: Schema) -> dict[str, object]:
@@ -174,7 +197,8 @@ def _from_catalog(catalog_name: str, name: str) -> Table:
         return load_io(EMPTY_DICT, location)
 
     catalog._load_file_io = without_the_tables  # type: ignore[method-assign]
-    table = catalog.load_table(name)
+    with closing(catalog):
+        table = catalog.load_table(name)
     # A REST catalog may grant keys for this one table.
     granted = {key: value for key, value in table.config.items() if not key.endswith("-impl")}
     table.io = load_io(granted, table.metadata_location)

@@ -16,6 +16,7 @@ from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import NOTHING, ArchivedError, FileKind, Metadata, SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.known import KnownFiles
+from graphquilt.inputs.sieve import Memory, Sieve
 from graphquilt.inputs.splits import Declared, Origin, Snapshot
 from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.table_formats import memory_file
@@ -44,6 +45,7 @@ class _Listing(NamedTuple):
     folders: windowing.FolderTimes
     passed_over: list[SourceFile]
     all_files: Callable[[], list[SourceFile]]
+    has_listed: Callable[[str], bool]
 
     def of_only(self, names: Set[tuple[str, str]]) -> "_Listing":
         table = self.table
@@ -75,7 +77,7 @@ def inspect(
         listings = [each.of_only(only) for each in listings]
     known = KnownFiles()
     if blobs and known_files:
-        present = ((file, table.settings) for table, _, rest, _ in listings for file in table.files + rest)
+        present = ((file, table.settings) for table, _, rest, *_ in listings for file in table.files + rest)
         known = KnownFiles.among(present, blobs, known_files)
     listed = _open_tables(listings, known)
     del known
@@ -110,8 +112,12 @@ def list_tables(
     catalog: Catalog | None,
     origins: Sequence[Origin] = (),
     enters: Callable[[str], bool] | None = None,
+    memory: Memory | None = None,
+    *,
+    forgives: bool = False,
 ) -> list[_Listing]:
-    """Only the folders for which `enters` holds are listed."""
+    """The last three are for each table's `Sieve`."""
+    memory = memory or Memory()
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
     listings = []
@@ -121,7 +127,7 @@ def list_tables(
         holds: FileKind = "nodes" if table.lists_nodes else "edges"
         where = location(table)
         folders = windowing.FolderTimes(own_settings)
-        sieve = sources.Sieve(folders.may_be_inside, enters)
+        sieve = Sieve(folders.may_be_inside, enters, memory, forgives=forgives)
         all_files: Callable[[], list[SourceFile]]
         if not where:
             given = table.source
@@ -133,7 +139,7 @@ def list_tables(
             origin = origins[index] if len(origins) == len(described) else None
             spelled = origin.location if origin else where
             alias = spelled if origin and origin.place == canonical(where) else None
-            all_files = partial(sources.list_files, where, holds, table.version, sources.Sieve(), alias)
+            all_files = partial(sources.list_files, where, holds, table.version, Sieve(memory=memory), alias)
             files = sources.list_files(where, holds, table.version, sieve, alias)
             name = spelled if is_alone else f"{name} ({spelled})"
         elif blobs and catalog and is_alone:
@@ -160,7 +166,7 @@ def list_tables(
             is_closed=table.closed,
         )
         found = FoundTable(name, where, own_settings, files, table.version, declared, table.lists_nodes)
-        listings.append(_Listing(found, folders, sieve.passed_over, all_files))
+        listings.append(_Listing(found, folders, sieve.passed_over, all_files, sieve.has_listed))
     return listings
 
 
@@ -168,7 +174,7 @@ def _open_tables(listings: Sequence[_Listing], known: KnownFiles) -> list[BoundF
     """The files that were passed over are judged after all, unless every file bears out its folder."""
     spool = Spool()
     files = []
-    for table, folders, passed_over, all_files in listings:
+    for table, folders, passed_over, all_files, _ in listings:
         open_file = partial(opened_file, table=table, known=known, spool=spool)
         found = table.files
         opened = list(filter(None, in_parallel(open_file, found)))

@@ -16,6 +16,8 @@ import xxhash
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobLostError
+from graphquilt.inputs.conditions import columns_in, names_fields
+from graphquilt.inputs.declared_types import packed
 from graphquilt.inputs.files import Extent, InputFile, Metadata, PackedMetadata, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.spans import Window
@@ -65,6 +67,9 @@ def _key(file: SourceFile, settings: InputSettings) -> str:
     how = settings.model_dump_json(exclude={"since", "until"})
     names = file.names and [sorted(file.names.by_id.items()), sorted(file.names.by_stored_name.items())]
     facts = [file.stamp, file.name, file.holds, how, settings.has_window, file.deleted is None, names]
+    if names_fields(settings.where):  # A copy has only those, which its table may since have renamed.
+        declared = file.names.declared if file.names else {}
+        facts.append(packed(declared[name] for name in columns_in(settings.where) if name in declared))
     return xxhash.xxh3_128_hexdigest(ascii(facts).encode(), _KEY_SEED)
 
 

@@ -6,7 +6,7 @@ succeed with the wrong edges. Those are recognised here by their names and refus
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import PurePosixPath
@@ -62,6 +62,8 @@ _COUNTED: Final = re.compile(r"(?<!\d)(\d{1,9})[-_]of[-_](\d{1,9})(?!\d)(?:-[\da
 _YEAR: Final = re.compile(r"(19|20)\d\d")
 _HOUR: Final = re.compile(r"/(?:hour|hr)=([01]?\d|2[0-3])/")
 _DAY: Final = re.compile(r"(?<!\d)((?:19|20)\d\d)(?:[-_/]|/month=)?(\d\d)(?:[-_/]|/day=)?(\d\d)")
+Refuse: TypeAlias = Callable[[Iterable[str], str], None]
+"""Is given some files and what is wrong with them. It raises that, or else sets them aside."""
 _Write: TypeAlias = tuple[str, str]
 """What comes before and after the count in its parts' names."""
 
@@ -88,7 +90,7 @@ def folders_above(name: str) -> list[str]:
     return ["/".join(parts[:count]) for count in range(len(parts))]
 
 
-def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
+def data_files(source: str, files: Mapping[str, SourceFile], refuse: Refuse) -> list[str]:
     """Which files of a table's folder may hold its rows. They are given by their paths within it."""
     folders = {folder for name in files for folder in folders_above(name)}
     finished = {name.rpartition("/")[0] for name in files if name.rpartition("/")[2] == "_SUCCESS"}
@@ -114,46 +116,47 @@ def data_files(source: str, files: Mapping[str, SourceFile]) -> list[str]:
         is_part = is_compressed or format_suffix(name) in like_data or _form_of(name) in forms
         return not (is_part or _UNFINISHED.search(name))
 
-    return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name)]
+    return [name for name in sorted(files) if not is_nothing(name) and _is_data(source, name, refuse)]
 
 
 def _form_of(name: str) -> str:
     return _SERIAL.sub("0", name.rpartition("/")[2])
 
 
-def _is_data(source: str, name: str) -> bool:
+def _is_data(source: str, name: str, refuse: Refuse) -> bool:
     path = PurePosixPath(name)
     is_marker = any(part.startswith("_") for part in path.parts)
     if _UNFINISHED.search(name) or (not is_marker and any(map(_UNFINISHED.search, path.parts))):
-        raise BadInputError(
-            f"{source}/{name}: its name shows that a writer has not finished. Wait, or remove what it left"
-        )
+        advice = "Wait, or remove what it left"
+        refuse([name], f"{source}/{name}: its name shows that a writer has not finished. {advice}")
+        return False
     if _STAGED.search(name) or _SIDECAR.search(name):
         return False
     if is_marker:
         if format_suffix(name) in DATA_SUFFIXES:
-            raise BadInputError(
+            refuse(
+                [name],
                 f"{source}/{name}: it looks like data, but a name that begins with '_' is a marker. Remove "
-                "the '_' to have it read, or begin the name with '.' to have it left out"
+                "the '_' to have it read, or begin the name with '.' to have it left out",
             )
         return False
     if _BACKUP.search(name):
-        raise BadInputError(
-            f"{source}/{name}: it looks like a backup, whose rows would be read too; move it away"
-        )
+        refuse([name], f"{source}/{name}: it looks like a backup, whose rows would be read too; move it away")
+        return False
     return True
 
 
-def refuse_converted_copies(source: str, names: Iterable[str]) -> None:
+def refuse_converted_copies(source: str, names: Iterable[str], refuse: Refuse) -> None:
     by_stem: dict[str, str] = {}
     for name in names:
         suffix = format_suffix(name)
         if suffix not in DATA_SUFFIXES:
             continue
         if (other := by_stem.setdefault(name[: name.lower().rindex(suffix)], name)) != name:
-            raise BadInputError(
+            refuse(
+                [other, name],
                 f"{source}: {other} and {name} look like the same rows in two formats, which would be read "
-                "twice; remove one, or rename it if they differ"
+                "twice; remove one, or rename it if they differ",
             )
 
 

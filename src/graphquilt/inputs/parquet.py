@@ -4,13 +4,16 @@ import json
 import os
 import re
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from functools import cache, partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from graphquilt.inputs import declared_types
+from graphquilt.inputs.conditions import Path, paths_in
+from graphquilt.inputs.declared_types import FIELD_ID
 from graphquilt.inputs.files import (
     NO_ROWS,
     SECTION_BYTES,
@@ -22,7 +25,7 @@ from graphquilt.inputs.files import (
     span_of,
 )
 from graphquilt.inputs.pages import bounds_of_chunk, some_pages, without_first_rows
-from graphquilt.inputs.schema import LABELS, as_bad_input
+from graphquilt.inputs.schema import LABELS, Field, as_bad_input
 from graphquilt.inputs.spans import Span
 from graphquilt.inputs.splits import Excerpt
 
@@ -35,7 +38,6 @@ HUGE_GROUP_OF_AN_OBJECT = 16_000_000
 """With more rows, the snapshot notes where a group's pages are. For that it has to read most of them."""
 TRAILER_BYTES = 8
 """The footer is followed by its length and the format's magic number."""
-_FIELD_ID = b"PARQUET:field_id"
 _MAGIC_BYTES = 64
 _DAY = 86_400
 _TICKS_PER_SECOND = {"milliseconds": 10**3, "microseconds": 10**6, "nanoseconds": 10**9}
@@ -102,7 +104,7 @@ def read_metadata(file: SourceFile) -> Metadata:
             name: sum(map(_decoded_bytes, some)) / max(footer.num_rows, 1)
             for name, some in _chunks(footer, kinds, "string").items()
         },
-        field_ids={f.name: int(f.metadata[_FIELD_ID]) for f in schema if _FIELD_ID in (f.metadata or ())},
+        field_ids={f.name: int(f.metadata[FIELD_ID]) for f in schema if FIELD_ID in (f.metadata or ())},
         tail_bytes=min(max(footer.serialized_size + TRAILER_BYTES, FOOTER_PROBE_BYTES), size),
     )
 
@@ -237,7 +239,16 @@ def times_in(
             yield as_seconds(batch.column(0))
 
 
-def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.ChunkedArray]:
+def parts_tested(
+    stored: pa.Schema, field: Field, condition: str | None, declared: Mapping[str, pa.Field]
+) -> list[Path]:
+    """Each field of a struct is a column of its own, and only those that a condition names are read."""
+    own = stored.field(field.stored_as)
+    wanted = declared.get(field.name) or declared_types.narrowed(own, paths_in(condition))
+    return list(declared_types.parts_to_read(own, wanted))
+
+
+def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[Field], pa.ChunkedArray]:
     size = excerpt.file.size
     source = RangeFile(read, size)
     source.prefetch(size - excerpt.tail_bytes, size)
@@ -261,17 +272,23 @@ def column_reader(read: ReadRange, excerpt: Excerpt) -> Callable[[str], pa.Chunk
     if stop - start <= PREFETCH_BYTES and not (is_wide or is_sliced):
         source.prefetch(start, stop)
 
-    def read_column(column: str) -> pa.ChunkedArray:
-        first, *others = excerpt.blocks
+    def read_column(field: Field) -> pa.ChunkedArray:
+        column, (first, *others) = field.stored_as or "", excerpt.blocks
         if not excerpt.skip or pa.types.is_nested(file.schema_arrow.field(column).type):
-            some = _first_rows(file, [first, *others], column, excerpt.skip + excerpt.rows)
+            declared = declared_types.unpacked(excerpt.types)
+            parts = parts_tested(file.schema_arrow, field, excerpt.settings.where, declared)
+            if not parts:
+                return pa.chunked_array([pa.nulls(excerpt.rows)])
+            some = _first_rows(
+                file, [first, *others], list(map(".".join, parts)), excerpt.skip + excerpt.rows
+            )
             return pa.chunked_array(some)[excerpt.skip :]
         chunk = footer.row_group(first).column([leaf.path for leaf in footer.schema].index(column))
         shortened = without_first_rows(read, chunk, most=excerpt.skip, near=excerpt.pages.get(column))
         skip = excerpt.skip - shortened.rows
         rows = min(excerpt.rows, excerpt.blocks[first].rows - excerpt.skip)
-        some = _first_rows(open_file(RangeFile(shortened.read, size)), [first], column, skip + rows)
-        rest = _first_rows(file, others, column, excerpt.rows - rows) if others else []
+        some = _first_rows(open_file(RangeFile(shortened.read, size)), [first], [column], skip + rows)
+        rest = _first_rows(file, others, [column], excerpt.rows - rows) if others else []
         return pa.chunked_array(some + rest)[skip:]
 
     return read_column
@@ -283,10 +300,10 @@ def _not_for_dictionaries(footer: pq.FileMetaData, groups: Iterable[int]) -> set
     return {chunk.path_in_schema for chunk in chunks if any("DELTA" in each for each in chunk.encodings)}
 
 
-def _first_rows(file: pq.ParquetFile, groups: list[int], column: str, rows: int) -> list[pa.Array]:
+def _first_rows(file: pq.ParquetFile, groups: list[int], parts: list[str], rows: int) -> list[pa.Array]:
     chunks = []
     found = 0
-    for batch in file.iter_batches(rows, groups, [column], use_threads=False):
+    for batch in file.iter_batches(rows, groups, parts, use_threads=False):
         chunks.append(batch.column(0)[: rows - found])
         found += len(batch)
         if found >= rows:

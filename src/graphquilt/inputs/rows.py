@@ -2,7 +2,7 @@
 
 import operator
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache
 from typing import NamedTuple
 
@@ -13,10 +13,10 @@ import pydantic
 from numpy.typing import NDArray
 
 from graphquilt.errors import BadInputError
-from graphquilt.inputs import conditions, parquet, text, values
+from graphquilt.inputs import conditions, declared_types, parquet, text, values
 from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import ReadRange
-from graphquilt.inputs.schema import ENDS, Field, as_bad_input, how_to_name
+from graphquilt.inputs.schema import ENDS, Field, as_bad_input, how_to_name, partition_keys
 from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import Declared, Excerpt, Snapshot, listed_split
 from graphquilt.settings import IGNORED, Frozen, InputColumn
@@ -92,16 +92,26 @@ def checked_rows(
     name = excerpt.file.name
     if excerpt.delimiter:
         table, malformed = text.read_lines(read, excerpt)
-        read_column = table.column
     else:
         read_column, malformed = parquet.column_reader(read, excerpt), []
+    count, declared = excerpt.rows - len(malformed), declared_types.unpacked(excerpt.types)
 
     @cache
     def values_of(field: Field) -> pa.ChunkedArray:
         with as_bad_input(name, field.name):
             if field.stored_as is None:
-                return pa.chunked_array([values.repeated(field.constant, excerpt.rows - len(malformed))])
-            return read_column(field.stored_as)
+                return pa.chunked_array([values.repeated(field.constant, count)])
+            return table.column(field.stored_as) if excerpt.delimiter else read_column(field)
+
+    def typed(field: Field) -> pa.ChunkedArray:
+        if field.name not in declared:
+            return values_of(field)
+        with as_bad_input(name, field.name):
+            if field.stored_as is None:
+                return pa.chunked_array(
+                    [declared_types.constant(field.constant, declared[field.name].type, count)]
+                )
+            return declared_types.conformed(values_of(field), declared[field.name].type)
 
     given = {column: values_of(field) for column, field in excerpt.binding.items()}
     usable = {}
@@ -116,11 +126,13 @@ def checked_rows(
     if keeps_undated and "time" in usable:
         since, until = Window.of(excerpt.settings).bounds
         usable["time"] = usable["time"].fill_null(max(since, min(0, until - 1)))
-    wanted = _meeting(excerpt, excerpt.present_rows()[len(malformed) :], values_of)
-    kept, tally = _choose_rows(excerpt, wanted, written, usable, malformed)
+    tested = {field.name: typed(field) for field in excerpt.tested}
+    tested |= _with_null_words(read, excerpt, count, is_filter=keeps_undated)
+    verdicts = _verdicts(excerpt, excerpt.present_rows()[len(malformed) :], tested)
+    kept, tally = _choose_rows(excerpt, verdicts, written, usable, malformed)
     if excerpt.declared.is_attribute:
         with as_bad_input(name, excerpt.binding["dst"].name):
-            rows, texts = values.of_attribute(given["dst"], excerpt.settings)
+            rows, texts = values.of_attribute(typed(excerpt.binding["dst"]), excerpt.settings)
         usable = {column: each.take(rows) for column, each in usable.items()} | {"dst": texts}
         kept = kept[rows.to_numpy()]
         tally = tally.model_copy(update={"edges": int(kept.sum()), "had_edges": False})
@@ -160,19 +172,43 @@ def _touching(erased: Erased, columns: dict[InputColumn, pa.Array], excerpt: Exc
     return found
 
 
-def _meeting(
-    excerpt: Excerpt, present: NDArray[np.bool_], values_of: Callable[[Field], pa.ChunkedArray]
-) -> NDArray[np.bool_]:
-    """Those of the rows that meet the condition. A deleted row is not tested, since its copy is blank."""
-    if excerpt.tested and excerpt.settings.where:
-        columns = {}
-        for field in excerpt.tested:
-            column = values_of(field) if present.all() else values_of(field).filter(present)
-            is_typed = field.kind == "integer" and not field.is_text and (field.constant or "")[-1:].isdigit()
-            columns[field.name] = column.cast(pa.string()).cast(pa.int64()) if is_typed else column
-        with as_bad_input(excerpt.file.name):
-            present[present.copy()] = conditions.meets(excerpt.settings.where, columns)
-    return present
+def _with_null_words(
+    read: ReadRange, excerpt: Excerpt, rows: int, *, is_filter: bool
+) -> dict[str, pa.ChunkedArray]:
+    """The tested columns in which `csv_ids` would wrongly keep a word such as NULL.
+
+    A filter's ids are all read as strings, which is not its user's choice.
+    """
+    settings = values.as_tested(excerpt.settings)
+    own = () if is_filter else {field.name for field in excerpt.binding.values()}
+    fields = [field for field in excerpt.tested if field.is_text and field.name not in own]
+    if not fields or excerpt.types or settings is excerpt.settings:
+        return {}
+    if excerpt.delimiter:
+        table, _ = text.read_lines(read, excerpt.model_copy(update={"settings": settings}))
+    keys = partition_keys(excerpt.file.name, settings)
+    return {
+        name: table[stored_as] if stored_as else pa.chunked_array([values.repeated(keys[name], rows)])
+        for name, _, _, stored_as, _ in fields
+    }
+
+
+def _verdicts(
+    excerpt: Excerpt, present: NDArray[np.bool_], tested: dict[str, pa.ChunkedArray]
+) -> conditions.Verdicts:
+    """A deleted row is not tested, since its copy is blank."""
+    meets, is_bad, settings = present.copy(), np.zeros_like(present), excerpt.settings
+    if not (tested and settings.where):
+        return conditions.Verdicts(meets, is_bad, "")
+    columns = tested if present.all() else {name: each.filter(present) for name, each in tested.items()}
+    with as_bad_input(excerpt.file.name):
+        meets[present], is_bad[present], complaint = conditions.judged(
+            settings.where,
+            columns,
+            is_text=bool(excerpt.delimiter),
+            skips_bad_rows=bool(settings.max_bad_rows),
+        )
+    return conditions.Verdicts(meets, is_bad, complaint)
 
 
 def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.ChunkedArray]:
@@ -184,17 +220,22 @@ def _as_written(read: ReadRange, excerpt: Excerpt) -> dict[InputColumn, pa.Chunk
 
 def _choose_rows(
     excerpt: Excerpt,
-    wanted: NDArray[np.bool_],
+    verdicts: conditions.Verdicts,
     given: dict[InputColumn, pa.ChunkedArray],
     usable: dict[InputColumn, pa.ChunkedArray],
     malformed: Sequence[text.Malformed],
 ) -> tuple[NDArray[np.bool_], Tally]:
-    """Of the wanted rows, leave out those outside the window, and refuse or skip the other bad ones."""
+    """Leave out what the condition or the window does, and refuse or skip the other bad rows."""
+    wanted = verdicts.meets | verdicts.is_bad
     if "time" in usable and excerpt.settings.has_window:
         wanted &= ~values.outside_window(usable["time"], excerpt.settings)
     rows = int(np.count_nonzero(wanted)) + len(malformed)
-    kept = wanted.copy()
+    kept = wanted & ~verdicts.is_bad
     example = f"{excerpt.file.name}: {malformed[0].complaint}" if malformed else None
+    if not example and (wanted & verdicts.is_bad).any():
+        example = f"{excerpt.file.name}: {verdicts.complaint}"
+        if not excerpt.settings.max_bad_rows:
+            raise BadInputError(f"{example}. {values.HOW_TO_SKIP}")
     for column, field in excerpt.binding.items():
         if column not in usable or not usable[column].null_count:
             continue

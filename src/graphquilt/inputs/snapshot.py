@@ -19,6 +19,7 @@ from typing import Any
 from graphquilt.errors import brief
 from graphquilt.inputs import schema
 from graphquilt.inputs.blanking import blanked
+from graphquilt.inputs.declared_types import packed
 from graphquilt.inputs.erased import Erased, Pinned
 from graphquilt.inputs.files import (
     FileKind,
@@ -416,6 +417,7 @@ def _excerpt(file: BoundFile, pinned: InputFile, rows: RowRange, erased: Pinned 
         file=pinned.within(start, stop, metadata.tail_bytes),
         binding=file.binding,
         tested=file.tested,
+        types=packed(file.declared) if file.declared else "",
         erased=erased,
         blocks=blocks,
         deleted={at: file.deleted[at] for at in blocks if at in file.deleted},

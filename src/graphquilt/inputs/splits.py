@@ -122,6 +122,8 @@ class Excerpt(Frozen):
     """By column, one that starts shortly before the first row."""
     tested: tuple[schema.Field, ...] = Field((), exclude_if=operator.not_)
     """The columns of the settings' `where`, if that applies to this file."""
+    types: str = Field("", exclude_if=operator.not_)
+    """Those that a table's log declares for these and for an attribute, as `declared_types.packed`."""
     erased: Pinned | None = None
 
     def present_rows(self) -> NDArray[np.bool_]:

@@ -8,12 +8,13 @@ import os
 import posixpath
 import re
 import string
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sized
 from contextlib import contextmanager
 from dataclasses import replace
 from datetime import datetime
+from functools import partial
 from pathlib import Path, PurePosixPath
-from typing import Any, get_args
+from typing import Any, NamedTuple, get_args
 from urllib.parse import unquote, urlparse
 from uuid import UUID
 
@@ -21,12 +22,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.errors import AccessDeniedError, BadInputError, UnavailableError, UsageError
+from graphquilt.errors import AccessDeniedError, BadInputError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.inputs import declared_types, delta_log
 from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
-from graphquilt.inputs.tables import InMemory, Table
+from graphquilt.inputs.sieve import Sieve
+from graphquilt.inputs.tables import InMemory, Table, canonical
 from graphquilt.inputs.values import single_chunk
 from graphquilt.paths import refuse_secrets
 from graphquilt.settings import InputColumn, InputSettings
@@ -68,7 +71,7 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
         raise UsageError(
             f"{source}: to read {table_format} tables, pip install '{extra}' ({error})"
         ) from error
-    except BadInputError:
+    except GraphquiltError:
         raise
     except Exception as error:  # The libraries' errors have no common root.
         # Delta's library breaks its messages into lines, and colours them.
@@ -85,11 +88,53 @@ def _our_errors(source: str, table_format: str) -> Iterator[None]:
         raise failure_to_read(f"{source}: cannot read this {table_format} table: {reason}", error) from None
 
 
-def delta_files(folder: str, holds: FileKind, version: int | None) -> list[SourceFile]:
+class _Logged(NamedTuple):
+    """One version of a table."""
+
+    root: str
+    version: int
+    names: ColumnNames
+    constants: Mapping[str, dict[str, Any]]
+    """By each file's location, the values of the table's columns that the file may lack.
+
+    A partition's values are in the log. A column that was added later has its default, or else is null.
+    """
+    deleted: Mapping[str, Deleted]
+
+
+def delta_key(folder: str, version: int | None) -> Hashable:
+    return "Delta", canonical(folder), version
+
+
+def delta_files(
+    folder: str, holds: FileKind, version: int | None, sieve: Sieve | None = None
+) -> list[SourceFile]:
+    sieve, key = sieve or Sieve(), delta_key(folder, version)
     root = folder if is_object_url(folder) else str(Path(folder).resolve())
+    last: _Logged | None = sieve.memory.had(key)
+
+    def end_of_log() -> object:
+        with _our_errors(folder, "Delta"):
+            return (
+                [(name, file.edition) for name, file in delta_log.entries(root, last.version).items()]
+                if last
+                else None
+            )
+
+    logged = sieve.memory.once(key, partial(_read_delta, folder, root, version), end_of_log)
+    return _open_logged(logged, holds, sieve)
+
+
+def _read_delta(folder: str, root: str, version: int | None) -> _Logged:
     with _our_errors(folder, "Delta"):
         from deltalake import DeltaTable
 
+        log = delta_log.entries(root)
+        local = [] if is_object_url(root) else [f"{root}/_delta_log/{name}" for name in log]
+        _refuse_files_outside(root, local)
+        if odd := [path for path in local if Path(path).exists() and not Path(path).is_file()]:
+            raise ValueError(f"{odd[0]} is no regular file")
+        delta_log.refuse_foreign_sidecars(root, log, version)
         table = DeltaTable(root, version=version, storage_options=_DELTA_OPTIONS)
         actions = pa.table(table.get_add_actions())
         vectors = actions["deletion_vector"].to_pylist() if "deletion_vector" in actions.column_names else []
@@ -105,7 +150,17 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
         values = {name: _partition_value(value) for name, value in partition.items()}
         constants[path if ":/" in path else f"{root}/{path}"] = nulls | values
     mapping = table.metadata().configuration.get(_DELTA_MAPPING, "none").lower()
+
+    def notes_on(field: pa.Field) -> dict[bytes, str]:
+        own = {key.decode(): value.decode() for key, value in (field.metadata or {}).items()}
+        name = field.name if mapping == "none" else own[_DELTA_NAME]
+        return declared_types.notes(int(own[_DELTA_ID]) if mapping == "id" else None, [name])
+
     names = ColumnNames(
+        declared={
+            each.name: declared_types.declared(each, notes_on)
+            for each in pa.schema(table.schema().to_arrow())
+        },
         by_id={field.metadata[_DELTA_ID]: field.name for field in fields} if mapping == "id" else {},
         by_stored_name={
             field.name if mapping == "none" else field.metadata[_DELTA_NAME]: field.name for field in fields
@@ -116,7 +171,7 @@ def delta_files(folder: str, holds: FileKind, version: int | None) -> list[Sourc
     for location in deleted.keys() - set(map(_real, constants)):
         raise BadInputError(f"{folder}: it deletes rows of {location}, which is none of its files")
     by_location = {location: deleted[_real(location)] for location in constants if _real(location) in deleted}
-    return _open_logged(root, holds, table.version(), names, constants, by_location)
+    return _Logged(root, table.version(), names, constants, by_location)
 
 
 def _partition_value(value: pa.Scalar) -> object:
@@ -150,13 +205,27 @@ def _deletion_vectors(table: Any, root: str) -> Iterator[tuple[str, Deleted]]:
 
 
 def iceberg_files(
-    source: str, holds: FileKind, snapshot_id: int | None, metadata: Iterable[str] = ()
+    source: str,
+    holds: FileKind,
+    snapshot_id: int | None,
+    metadata: Iterable[str] = (),
+    sieve: Sieve | None = None,
 ) -> list[SourceFile]:
     """`source` and `metadata` are as for `iceberg.load_table`."""
+    sieve, key = sieve or Sieve(), ("Iceberg", canonical(source))
+    with _our_errors(source, "Iceberg"):
+        from graphquilt.inputs import iceberg
+
+        table = sieve.memory.once(key, partial(iceberg.load_table, source, metadata))
+    read = partial(_read_iceberg, source, table, snapshot_id)
+    logged = sieve.memory.once((key, snapshot_id), read, lambda: (table.metadata_location, table.metadata))
+    return _open_logged(logged, holds, sieve)
+
+
+def _read_iceberg(source: str, table: Any, snapshot_id: int | None) -> _Logged:
     with _our_errors(source, "Iceberg"):
         from graphquilt.inputs import iceberg, iceberg_deletes
 
-        table = iceberg.load_table(source, metadata)
         scan = table.scan(snapshot_id=snapshot_id)
         if (snapshot := scan.snapshot()) is None:
             raise ValueError(f"it has no snapshot {snapshot_id or 'yet'}")
@@ -168,15 +237,17 @@ def iceberg_files(
         deleted = iceberg_deletes.deleted_rows(table.io, snapshot, data, deletes)
         schema = scan.projection()
         by_id = {field.field_id: field.name for field in schema.fields}
-        stored = {name: by_id[id_] for name, id_ in iceberg.ids_by_stored_name(table).items() if id_ in by_id}
-        names = ColumnNames(by_id, stored, tuple(iceberg.default_values(schema).items()))
+        stored_names = iceberg.stored_names(table)
+        stored = {name: by_id[id_] for id_ in by_id for name in stored_names.get(id_, ())}
+        declared = iceberg.declared_fields(schema, stored_names)
+        names = ColumnNames(by_id, stored, declared, tuple(iceberg.default_values(schema).items()))
         lacking = dict.fromkeys(by_id.values()) | dict(names.defaults)
         constants = {
             file.file_path: lacking | iceberg.partition_values(table, file, schema)
             for file in (entry.data_file for entry in data)
         }
     _refuse_files_outside(folder, constants)
-    return _open_logged(table.location(), holds, snapshot.snapshot_id, names, constants, deleted)
+    return _Logged(table.location(), snapshot.snapshot_id, names, constants, deleted)
 
 
 def _refuse_files_outside(folder: str, locations: Iterable[str]) -> None:
@@ -209,27 +280,25 @@ def _real(location: str) -> str:
     return f"{scheme.replace('s3a', 's3')}://{posixpath.normpath(path)}"
 
 
-def _open_logged(
-    root: str,
-    holds: FileKind,
-    version: int,
-    names: ColumnNames,
-    constants: Mapping[str, dict[str, Any]],
-    deleted: Mapping[str, Deleted],
-) -> list[SourceFile]:
-    """`constants` has, by each file's location, the values of the table's columns that the file may lack.
-
-    A partition's values are in the log. A column that was added later has its default, or else is null.
-    """
+def _open_logged(logged: _Logged, holds: FileKind, sieve: Sieve) -> list[SourceFile]:
+    """A table never changes one of its files, so the store is asked about each object only once."""
+    root = logged.root
 
     def open_logged(location: str) -> SourceFile:
         name = f"{PurePosixPath(root).name}/{location.removeprefix(root).lstrip('/')}"
-        file = open_file(location, name, holds)
-        return replace(
-            file, constants=constants[location], names=names, deleted=deleted.get(location), version=version
-        )
+        state = (lambda: "as it was") if is_object_url(location) else None
+        try:
+            file = sieve.memory.once(
+                (location, name, holds), partial(open_file, location, name, holds), state
+            )
+        except (OSError, BadInputError, AccessDeniedError) as error:
+            if not sieve.forgives:
+                raise
+            return SourceFile.unreadable(name, holds, str(error))
+        constants, deleted = logged.constants[location], logged.deleted.get(location)
+        return replace(file, names=logged.names, version=logged.version, constants=constants, deleted=deleted)
 
-    return in_parallel(open_logged, constants)
+    return in_parallel(open_logged, logged.constants)
 
 
 class _KeptStream:

@@ -11,6 +11,7 @@ from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 from pydantic import Field, SkipValidation, ValidationError
 
 from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.inputs.conditions import both
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import (
     IGNORED,
@@ -288,8 +289,7 @@ def _read_tables(path: Path) -> list[Table]:
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
     chosen = settings.model_dump()
     is_of_nodes = table.lists_nodes or isinstance(table, AttributeTable)
-    conditions = [each for each in (None if is_of_nodes else settings.where, table.where) if each]
-    chosen["where"] = "({}) and ({})".format(*conditions) if conditions[1:] else next(iter(conditions), None)
+    chosen["where"] = both(None if is_of_nodes else settings.where, table.where)
     for key, value in vars(table).items():
         if value is None or key in _NO_SETTINGS:
             continue

@@ -75,6 +75,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
     spellings: dict[InputColumn, dict[str, id_kinds.Spellings]] = {end: {} for end in ends}
     times = defaultdict[str, list[Span | None]](list)
     survey = Survey()
+    scanning = values.as_tested(settings) if settings.where else settings
     while start < file.size:
         lines = bytes(file.read(start, min(start + BLOCK_BYTES, file.size)))
         if start + len(lines) < file.size:
@@ -84,7 +85,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         if b'"' in lines:
             _refuse_stray_quotes(name, lines, delimiter, columns, unread)
             is_in_field = _refuse_escaped_line_breaks(name, lines, delimiter, is_in_field=is_in_field)
-        table, malformed = _parse(name, lines, delimiter, columns, settings)
+        table, malformed = _parse(name, lines, delimiter, columns, scanning)
         if header:
             _refuse_second_header(name, table, unread)
         if may_have_comments and any(mark in lines for mark in (b"#", b"%", BOM_UTF8[:1])):
@@ -92,7 +93,7 @@ def read_metadata(file: SourceFile, settings: InputSettings) -> Metadata:
         blocks.append(Block(rows=len(table) + len(malformed), start=start, stop=start + len(lines)))
         start += len(lines)
         if settings.max_bad_rows or settings.has_window or settings.where:
-            table, all_seconds = _rows_that_are_used(file, table, ids, settings)
+            table, all_seconds = _rows_that_are_used(file, table, ids, scanning)
             for column, seconds in all_seconds.items():
                 if malformed or seconds.null_count:
                     survey = survey.including(seconds, len(malformed))._replace(is_complete=True)
@@ -367,7 +368,8 @@ def _rows_that_are_used(
     used = np.ones(len(table), bool)
     if settings.where and given.keys() >= set(conditions.columns_in(settings.where)):
         with as_bad_input(file.name):
-            used = conditions.meets(settings.where, given)
+            skips = bool(settings.max_bad_rows)
+            used = conditions.judged(settings.where, given, is_text=True, skips_bad_rows=skips).meets
     labels = {settings.columns.get(label, label) for label in LABELS[file.holds]}
     for name in (ids | labels) & given.keys():
         used &= given[name].is_valid().to_numpy()

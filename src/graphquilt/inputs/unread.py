@@ -16,10 +16,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from graphquilt.inputs import pages
+from graphquilt.inputs.conditions import Path, names_fields
 from graphquilt.inputs.files import RangeFile, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.pages import bounds_of_chunk
-from graphquilt.inputs.parquet import TRAILER_BYTES
+from graphquilt.inputs.parquet import TRAILER_BYTES, parts_tested
 from graphquilt.inputs.schema import as_bad_input
 from graphquilt.inputs.text import BLOCK_BYTES
 
@@ -32,20 +33,23 @@ _NOTES, _KEY, _TEXT, _ARROWS_NOTE = 5, 1, 2, b"ARROW:schema"
 def without_unread(file: BoundFile) -> SourceFile:
     source, metadata = file.source, file.metadata
     read = file.read_columns
-    if read.issuperset(metadata.columns):
+    if read.issuperset(metadata.columns) and not _reads_part_of_a_column(file):
         return source
     if metadata.delimiter:
         are_read = [column in read for column in metadata.columns]
         return replace(source, censor=partial(_censor_text, source, metadata.delimiter.encode(), are_read))
-    return replace(source, censor=_ParquetCensor(source, read))
+    return replace(source, censor=_ParquetCensor(file))
+
+
+def _reads_part_of_a_column(file: BoundFile) -> bool:
+    return not file.metadata.delimiter and names_fields(file.table.condition_on(file.source))
 
 
 class _ParquetCensor:
     """Only the chunks that are read stay, and the footer. Indexes and Bloom filters tell of values too."""
 
-    def __init__(self, file: SourceFile, read: Set[str]) -> None:
-        self._file = file
-        self._read = {name.encode() for name in read}
+    def __init__(self, file: BoundFile) -> None:
+        self._bound, self._file = file, file.source
 
     def __call__(self, start: int, data: memoryview) -> memoryview:
         with as_bad_input(self._file.name):
@@ -62,7 +66,8 @@ class _ParquetCensor:
     def _parts(self) -> tuple[list[range], int, bytearray]:
         """The chunks that stay, where the footer starts, and what is left of that."""
         file = self._file
-        described = pq.ParquetFile(RangeFile(file.read, file.size), pre_buffer=False).metadata
+        opened = pq.ParquetFile(RangeFile(file.read, file.size), pre_buffer=False)
+        described, read = opened.metadata, self._paths_read(opened.schema_arrow)
         length = int.from_bytes(file.read(file.size - TRAILER_BYTES, file.size)[:4], "little")
         start = file.size - TRAILER_BYTES - length
         footer = bytes(file.read(start, file.size))
@@ -74,11 +79,11 @@ class _ParquetCensor:
         kept, censored = [], bytearray(footer)
         for note in fields.get(_NOTES, ()):
             if text(note[_KEY]) == _ARROWS_NOTE and (place := note.get(_TEXT)):
-                censored[place.start : place.stop] = self._without_notes_on_unread(text(place))
+                censored[place.start : place.stop] = _without_notes_on_unread(text(place), read)
         telling = [note.get(_TEXT) for note in fields.get(_NOTES, ()) if text(note[_KEY]) != _ARROWS_NOTE]
         for index, group in enumerate(fields[_ROW_GROUPS]):
             for position, chunk in enumerate(each[_DESCRIPTION] for each in group[_CHUNKS]):
-                if text(chunk[_PATH][0]) in self._read:
+                if _is_among(tuple(text(name).decode() for name in chunk[_PATH]), read):
                     kept.append(range(*bounds_of_chunk(described.row_group(index).column(position))))
                 else:
                     telling += chunk.get(_STATISTICS), chunk.get(_BOUNDING_BOX)
@@ -86,24 +91,43 @@ class _ParquetCensor:
             censored[place.start : place.stop] = bytes(len(place))
         return kept, start, censored
 
-    def _without_notes_on_unread(self, encoded: bytes) -> bytes:
-        """Arrow's schema has notes on each column. Polars lists the values of an `Enum` there."""
-        schema = base64.b64decode(encoded)
-        fields = list(pa.ipc.read_schema(pa.py_buffer(schema)))
-        unread = {note for each in fields if each.name.encode() not in self._read for note in _notes_on(each)}
-        for note in unread - {each.name.encode() for each in fields}:
-            length = len(note).to_bytes(4, "little")
-            schema = schema.replace(length + note, length + b"*" * len(note))
-        return base64.b64encode(schema)[: len(encoded)]
+    def _paths_read(self, stored: pa.Schema) -> set[Path]:
+        file = self._bound
+        declared = {each.name: each for each in file.declared}
+        read: set[Path] = {(field.stored_as,) for field in file.binding.values() if field.stored_as}
+        for field in file.tested:
+            read.update(
+                parts_tested(stored, field, file.table.settings.where, declared) if field.stored_as else ()
+            )
+        return read
 
 
-def _notes_on(field: pa.Field) -> Iterator[bytes]:
+def _is_among(path: Path, read: Set[Path]) -> bool:
+    return any(path[:length] in read for length in range(1, len(path) + 1))
+
+
+def _without_notes_on_unread(encoded: bytes, read: Set[Path]) -> bytes:
+    """Arrow's schema has notes on each column. Polars lists the values of an `Enum` there."""
+    schema = base64.b64decode(encoded)
+    fields = list(pa.ipc.read_schema(pa.py_buffer(schema)))
+    unread = {note for each in fields for note in _notes_on(each, (), read)}
+    for note in (
+        unread - {name.encode() for path in read for name in path} - {f.name.encode() for f in fields}
+    ):
+        length = len(note).to_bytes(4, "little")
+        schema = schema.replace(length + note, length + b"*" * len(note))
+    return base64.b64encode(schema)[: len(encoded)]
+
+
+def _notes_on(field: pa.Field, above: Path, read: Set[Path]) -> Iterator[bytes]:
     """Less the formats' own, and those so short that their bytes might be a number of the schema's."""
+    if (path := (*above, field.name)) in read:
+        return
     for key, text in (field.metadata or {}).items():
         if len(text) >= 4 and not key.startswith((b"ARROW:", b"PARQUET:")):
             yield text
     for index in range(field.type.num_fields):
-        yield from _notes_on(field.type.field(index))
+        yield from _notes_on(field.type.field(index), path, read)
 
 
 def _places_in(value: object) -> Iterator[range]:

@@ -57,6 +57,11 @@ def nulls_in_text(settings: InputSettings) -> list[str]:
     return _NULLS if settings.csv_ids == "string" else _NULLS + NULL_WORDS
 
 
+def as_tested(settings: InputSettings) -> InputSettings:
+    """`csv_ids` is about ids. The other columns of a condition have the same nulls, whoever reads them."""
+    return settings.model_copy(update={"csv_ids": "auto"}) if settings.csv_ids == "string" else settings
+
+
 def usable(
     column: InputColumn, given: pa.ChunkedArray, integer_ids: bool, settings: InputSettings
 ) -> pa.ChunkedArray:
@@ -323,6 +328,7 @@ def of_attribute(given: pa.ChunkedArray, settings: InputSettings) -> tuple[pa.Ar
     if pa.types.is_dictionary(column.type):
         column = column.dictionary_decode()
     if pa.types.is_floating(column.type):
+        column = column.cast(pa.float32()) if pa.types.is_float16(column.type) else column
         is_whole = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**63))
         integers = pc.if_else(is_whole, column, None).cast(pa.int64())  # As floats they might get exponents.
         others = pc.if_else(column.is_nan(), None, column)

@@ -3,8 +3,10 @@
 The type's own cells are searched under a mask, so a condition needs no index of its own, and no store.
 """
 
+import re
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence, Set
+from decimal import Decimal
 from functools import reduce
 from itertools import cycle
 from typing import NamedTuple, Self, TypeAlias
@@ -30,6 +32,36 @@ Condition: TypeAlias = tuple[tuple[str, tuple[str, ...]], ...]
 """A node must have, in each of these columns, one of its values."""
 
 
+_NUMBER = r"^-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-][0-9][0-9]?)?$"
+_MAY_BE_RESPELLED = r"(?i)^(true|false|-?[0-9][0-9.]*[.e][0-9e+-]*)$"
+
+
+def _key(column: str, value: str, *, may_be_a_number: bool) -> str:
+    """The one spelling of a table's values and of a request's.
+
+    In a column of strings, 1.10 is not 1.1. In a text file nothing tells, and it is taken for a number.
+    """
+    value = re.sub(r"^(-?[0-9]+)\.0+$", r"\1", value.strip())
+    if value.lower() in ("true", "false"):
+        value = value.lower()
+    elif may_be_a_number and re.match(_NUMBER, value):
+        value = format(Decimal(value), "f")
+        value = value.rstrip("0").removesuffix(".") if "." in value else value
+    return f"{column}\0{may_be_a_number:d}{value}"
+
+
+def _keys(column: str, values: pa.Array, *, may_be_numbers: bool) -> pa.Array:
+    """Most values stay as they are, and so need not pass through Python."""
+    prefix, nothing = pa.array([_key(column, "", may_be_a_number=may_be_numbers), ""], pa.large_string())
+    odd = values.filter(pc.match_substring_regex(values, _MAY_BE_RESPELLED)).unique()
+    keys = pa.array(
+        [_key(column, each, may_be_a_number=may_be_numbers) for each in odd.to_pylist()], prefix.type
+    )
+    return pc.coalesce(
+        keys.take(pc.index_in(values, odd)), pc.binary_join_element_wise(prefix, values, nothing)
+    )
+
+
 class Attributes:
     """Those of one type. They never change, and serve any run. Threads may share them."""
 
@@ -41,17 +73,18 @@ class Attributes:
         self._places: dict[int, tuple[ref[object], I32]] = {}
 
     @classmethod
-    def of(cls, columns: list[str], pairs: Iterable[tuple[str, pa.Array, pa.Array]]) -> Self:
-        """Each of the `pairs` is a column's name, some ids, and a value for each."""
+    def of(
+        cls, columns: list[str], strings: Set[str], pairs: Iterable[tuple[str, pa.Array, pa.Array]]
+    ) -> Self:
+        """Each of the `pairs` is a column's name, some ids, and a value for each.
+
+        The columns that are `strings` have that type in their files.
+        """
         empty = pa.array([], pa.large_string())
         ids, keys = [empty], [empty]
         for column, some, values in pairs:
             ids.append(some.cast(empty.type))
-            keys.append(
-                pc.binary_join_element_wise(
-                    *pa.array([column], empty.type), values, *pa.array(["\0"], empty.type)
-                )
-            )
+            keys.append(_keys(column, values, may_be_numbers=column not in strings))
         nodes = pa.concat_arrays(ids).dictionary_encode()
         by_key = pa.table({"key": pa.concat_arrays(keys), "node": nodes.indices}).group_by("key")
         found = by_key.aggregate([("node", "list")]).sort_by("key")
@@ -76,7 +109,9 @@ class Attributes:
                     f"where: there is no column {column!r}; the attributes are {shown(self.columns)}"
                 )
             some = [np.empty(0, np.int32)]
-            for key in (f"{column}\0{value}" for value in values):
+            for key in (
+                _key(column, value, may_be_a_number=may) for value in values for may in (False, True)
+            ):
                 at = bisect_left(self._keys, key, key=pa.LargeStringScalar.as_py)
                 if at < len(self._keys) and self._keys[at].as_py() == key:
                     some.append(self._having[at].values.to_numpy())

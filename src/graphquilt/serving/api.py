@@ -26,10 +26,10 @@ def _as_text(given: object) -> object:
 
 def _as_values(given: object) -> object:
     values = given if isinstance(given, list) else [given]
-    return [str(each).lower() if isinstance(each, bool) else _as_text(each) for each in values]
+    return [str(each) if isinstance(each, bool | float) else _as_text(each) for each in values]
 
 
-_Value = str | int | bool
+_Value = str | int | float | bool
 Values = Annotated[
     list[str],
     Field(max_length=MOST_IDS),

@@ -6,6 +6,7 @@ from typing import Final
 
 from graphquilt.errors import BadInputError
 from graphquilt.inputs import schema
+from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.inspection import inspect, list_tables
 from graphquilt.inputs.rows import by_table, check_tallies
 from graphquilt.inputs.snapshot import read_rows
@@ -14,9 +15,20 @@ from graphquilt.published.matching import Attributes
 from graphquilt.serving.watcher import Version, Watcher
 from graphquilt.settings import InputSettings
 
-_USABLE: Final = re.compile(r"((large_)?list<\w+: )?(bool|decimal|float|u?int|(large_)?string|dictionary)")
+_USABLE: Final = re.compile(
+    r"((large_)?list<\w+: )?(bool|decimal|(half)?float|double|u?int|(large_)?string|dictionary"
+    r"|text|extension<arrow.uuid)"
+)
 """The kinds of columns whose values a request can name."""
 _SHARE_FOR_LISTING: Final = 0.01
+
+
+def _kinds(file: BoundFile) -> dict[str, str]:
+    """Of its columns. A table's log has the same for all its files."""
+    if file.source.names:
+        return {name: str(field.type) for name, field in file.source.names.declared.items()}
+    fields = schema.fields_of(file.source, file.metadata, file.table.settings)
+    return {name: "text" if field.is_text else field.kind for name, field in fields.items()}
 
 
 class AttributesWatcher(Watcher[Attributes]):
@@ -54,9 +66,13 @@ class AttributesWatcher(Watcher[Attributes]):
 
     def _read(self) -> Attributes:
         files = inspect(self._table, self._reading, None, None).files
-        fields = [schema.fields_of(file.source, file.metadata, self._reading) for file in files]
-        usable = {name for each in fields for name, field in each.items() if _USABLE.match(field.kind)}
-        columns = sorted(usable.intersection(*fields) - {"id", ""})
+        kinds = [_kinds(file) for file in files]
+        shared = {
+            name: {each[name] for each in kinds} - {"null"} for name in set(kinds[0]).intersection(*kinds)
+        }
+        columns = sorted(
+            name for name, own in shared.items() if name not in ("id", "") and all(map(_USABLE.match, own))
+        )
         if not columns:
             raise BadInputError(f"{self._table.source} has no column beside id by which to choose nodes")
         table = FlaggedTable(self._table.source, id="id", type=self._table.type, attributes=columns)
@@ -64,6 +80,7 @@ class AttributesWatcher(Watcher[Attributes]):
         check_tallies(by_table(rows.tally for rows in all_rows))
         return Attributes.of(
             columns,
+            {name for name in columns if all("string" in kind for kind in shared[name])},
             (
                 (excerpt.binding["dst"].name, each["src"], each["dst"])
                 for excerpt, each, *_ in all_rows
