@@ -5,9 +5,10 @@ import functools
 import os
 import sys
 import threading
+import time
 import weakref
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -15,7 +16,11 @@ T = TypeVar("T")
 
 _FORKED_WITHOUT_EXEC: Final = 0x40
 """Linux's PF_FORKNOEXEC, among the flags of a process."""
+_LONGEST_HOLD_SECONDS: Final = 10
 
+_gate: Final = threading.RLock()
+_holding_off: set[int] = set()
+"""The threads that are within `held_off`."""
 _renewals: weakref.WeakKeyDictionary[Any, Callable[[Any], None]] = weakref.WeakKeyDictionary()
 
 
@@ -27,6 +32,34 @@ def after_fork(owner: T, renew: Callable[[T], None]) -> None:
 def _renew_all() -> None:
     for owner, renew in list(_renewals.items()):
         renew(owner)
+
+
+@contextmanager
+def held_off() -> Iterator[None]:
+    """A fork waits for this block, which must be short. A child would inherit OpenSSL's locks as held."""
+    with _gate:
+        _holding_off.add(thread := threading.get_ident())
+    try:
+        yield
+    finally:
+        _holding_off.discard(thread)
+
+
+def _close_the_gate() -> None:
+    _gate.acquire()
+    deadline = time.monotonic() + _LONGEST_HOLD_SECONDS
+    while _holding_off - {threading.get_ident()} and time.monotonic() < deadline:
+        time.sleep(0.0002)
+
+
+def _open_the_childs_gate() -> None:
+    _holding_off.clear()
+    _gate.release()
+
+
+os.register_at_fork(
+    before=_close_the_gate, after_in_parent=_gate.release, after_in_child=_open_the_childs_gate
+)
 
 
 @functools.cache

@@ -3,7 +3,6 @@
 import json
 import socket
 import ssl
-import struct
 import time
 from base64 import b64encode
 from collections.abc import Iterator
@@ -18,7 +17,6 @@ import psutil
 import pytest
 
 from graphquilt.cluster import gateway
-from graphquilt.cluster.supervisor import _Endpoint, _Handler
 from graphquilt.errors import AccessDeniedError, GraphquiltError
 from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
@@ -270,19 +268,6 @@ def is_open(connection: ssl.SSLSocket) -> bool:
         return bool(connection.recv(1))
     except ssl.SSLWantReadError:
         return True
-
-
-def test_a_caller_who_leaves_abruptly_does_not_slow_the_supervisor(cluster: LocalCluster) -> None:
-    """A pause for each would let a hundred of them a second keep everyone out."""
-    with _Endpoint(("127.0.0.1", 0), _Handler) as endpoint:
-        tls = cluster.home.credentials.server_context()
-        endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
-        with socket.create_connection(endpoint.socket.getsockname()) as caller:
-            caller.sendall(b"x")
-            caller.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        with mock.patch("graphquilt.cluster.supervisor.time") as clock, suppress(OSError):
-            endpoint.get_request()[0].close()
-    clock.sleep.assert_not_called()
 
 
 def test_another_catalog_cannot_take_a_replaced_store(idle_cluster: LocalCluster) -> None:

@@ -12,7 +12,7 @@ from graphquilt.home import Home
 from graphquilt.home.clients import Clients
 from graphquilt.storage.catalog import ABSENT, polling, value_of
 from graphquilt.storage.catalog.etcd import EtcdCatalog
-from graphquilt.storage.catalog.etcd_members import Poster
+from graphquilt.storage.catalog.poster import Poster
 from support.services import Authority, Etcd, eventually, flip_in_place
 
 

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.storage.transport import node
+from graphquilt.storage.transport import handshakes
 from graphquilt.storage.transport.connections import StoreConnections, Timing
 from support.services import eventually
 
@@ -48,6 +48,6 @@ def test_a_store_knows_which_waiting_callers_have_hung_up():
         listener.accept()[0] as accepted,
     ):
         caller.sendall(b"hello")
-        assert not node._has_hung_up(accepted)
+        assert not handshakes.has_hung_up(accepted)
         caller.close()
-        eventually(lambda: node._has_hung_up(accepted))
+        eventually(lambda: handshakes.has_hung_up(accepted))

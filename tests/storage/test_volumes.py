@@ -37,7 +37,7 @@ class Machine:
         volume = Volume(folder) if folder else self.volume
         volume.folder.mkdir(parents=True, exist_ok=True)
         try:
-            OwnDisk("store", volume, lambda: self.catalog).require_listed()
+            OwnDisk("store", volume, self.catalog).require_listed()
         except UnavailableError as error:
             return str(error)
         return None

@@ -36,6 +36,7 @@ from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import UnavailableError
 from graphquilt.hangs import IDLE_SECONDS, HangDetector, HungError
 from graphquilt.home import Home, Node, Port
+from graphquilt.home.credentials import Rank
 from graphquilt.paths import PYTHON
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -78,6 +79,7 @@ class Scheduler:
         self._home = home
         self._node = node
         self._answered_at: float | None = None
+        self._has_started = threading.Event()
 
     @property
     def answers(self) -> bool:
@@ -86,6 +88,10 @@ class Scheduler:
     def start(self) -> None:
         for job in (self._keep_running, self._keep_probing):
             threading.Thread(target=job, daemon=True).start()
+
+    def await_start(self) -> None:
+        """One that takes longer must not keep the cluster without a leader."""
+        self._has_started.wait(LATELY_SECONDS)
 
     def _keep_running(self) -> None:
         node = self._node
@@ -126,10 +132,25 @@ class Scheduler:
             ):
                 if line.recv(1):  # Dask speaks first.
                     self._answered_at = time.monotonic()
-            time.sleep(PROBE_SECONDS)
+                    self._has_started.set()
+            time.sleep(PROBE_SECONDS if self._has_started.is_set() else _SCHEDULER_POLL_SECONDS)
+
+
+class _Candidacy:
+    """A standby's engine is connected too. Once it is elected, it would wait behind all the workers.
+
+    It reaches only those at its own scheduler, so it can disturb no other leader.
+    """
+
+    term: Term | None = None
+
+    @property
+    def alive(self) -> bool:
+        return self.term is None or self.term.alive
 
 
 def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
+    home.credentials.rank = Rank.INNER
     scheduler = Scheduler(home, node)
     scheduler.start()
     dask_setup.configure()
@@ -154,24 +175,29 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
     Jobs().repeat(timekeeper.take_note, LOOK_SECONDS)
     sentry = Sentry(home)
     while True:
-        with closing(Jobs()) as jobs:
-            jobs.repeat(sentry.look, POLL_SECONDS)
-            term, failovers = _win_election(ledger, node.name, address, scheduler, state, handicaps, sentry)
-        clusters.look_again(catalog)
-        try:
-            timekeeper.catch_up(term.fence)
-        except UnavailableError:
-            term.lease.release()
-            continue
-        blobs.refresh()  # The last leader may have used new stores a moment ago.
+        candidacy = _Candidacy()
+        scheduler.await_start()
         engine = DaskEngine(
             address,
             TaskProcesses.on_node,
             name=dask_setup.ENGINE_NAME,
-            term=term,
+            term=candidacy,
             security=tls,
             may_adapt=False,
         )
+        while candidacy.term is None:
+            with closing(Jobs()) as jobs:
+                jobs.repeat(sentry.look, POLL_SECONDS)
+                term, failovers = _win_election(
+                    ledger, node.name, address, scheduler, state, handicaps, sentry
+                )
+            clusters.look_again(catalog)
+            try:
+                timekeeper.catch_up(term.fence)
+                candidacy.term = term
+            except UnavailableError:
+                term.lease.release()
+        blobs.refresh()  # The last leader may have used new stores a moment ago.
         health = Health(machines=len(home.require_cluster().having("worker")))
         for name in failovers.names[-1:]:  # If that machine is a worker too, its tasks will probably stall.
             health.strike(name, None, "it was relieved as the leader", time.monotonic())

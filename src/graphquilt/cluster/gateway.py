@@ -7,16 +7,14 @@ What readers can add to etcd is limited in size, number and rate, to far below i
 Any reader can see the IDs of all leases. So only whoever was granted one is told the *proof* that ends it.
 """
 
-import functools
 import hmac
 import json
-import math
 import re
 import secrets
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Annotated, Final, Literal, Self
 
@@ -43,41 +41,17 @@ _SPACE: Final = "[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 _HOLD_KEY: Final = re.compile(f"(?:{LIVE}{_SPACE}|{LASTING}{_SPACE}/[0-9]{{1,19}})/([0-9]+)".encode())
 HINT_SECONDS: Final = 0.2
 """How old the answer to a `serializable` read may be."""
-_TURN_SECONDS: Final = 0.1
-"""Nobody waits longer for another's read, which may hang."""
 
 
-@dataclass
-class _Latest:
-    turn: threading.Lock = field(default_factory=threading.Lock)
-    answer: tuple[float, Json] = (-math.inf, {})
-    """When it was asked for, and what it said."""
-
-
-class SharedReads:
-    """Lets the callers who want the same key share one read, so etcd's load does not grow with the fleet.
-
-    A caller gets only an answer that was asked for after it came, so sharing makes nothing stale.
-    """
-
-    def __init__(self, answer: Callable[[str, Json], Json]) -> None:
-        self._answer = answer
-        self._latest = functools.lru_cache(16)(lambda _key: _Latest())
-
-    def answer(self, route: str, request: Json) -> Json:
-        if route != "kv/range" or request.keys() - {"serializable"} != {"key"}:
-            return self._answer(route, request)
-        since = time.monotonic() - (HINT_SECONDS if request.get("serializable") else 0)
-        latest = self._latest(request["key"])
-        has_turn = latest.turn.acquire(timeout=_TURN_SECONDS)
-        try:
-            asked_at, reply = latest.answer
-            if asked_at <= since:
-                latest.answer = _, reply = time.monotonic(), self._answer(route, {"key": request["key"]})
-            return reply
-        finally:
-            if has_turn:
-                latest.turn.release()
+def is_hint(path: str, body: bytes) -> bool:
+    """Whether it is a `serializable` read of one key. A fleet's polls for the leader are."""
+    with suppress(ValueError):
+        return (
+            path == "/v3/kv/range"
+            and isinstance(request := json.loads(body), dict)
+            and set(request) == {"key", "serializable"}
+        )
+    return False
 
 
 class _TooManyHoldsError(Exception):
@@ -169,7 +143,7 @@ class Gateway:
 
     def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "", *, secret: bytes = b"") -> None:
         self._secret = secret or secrets.token_bytes()
-        self._answer = SharedReads(answer).answer
+        self._answer = answer
         self._prefix = prefix
         self._turn = threading.Lock()
 
@@ -179,6 +153,8 @@ class Gateway:
             return HTTPStatus.NOT_FOUND, b"no such call"
         try:
             request = json.loads(body) if is_from_node else self._admit(path, body)
+            if is_from_node and is_hint(path, body):
+                del request["serializable"]  # A member that is cut off would say the same for ever.
             reply = self._answer(path.removeprefix("/v3/"), request)
             if _ALLOWED[path] is _Grant and not is_from_node:
                 reply = reply | {"proof": self._proof(request["ID"])}

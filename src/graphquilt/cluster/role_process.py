@@ -68,6 +68,8 @@ def main() -> None:
     threading.Thread(target=_tell_supervisor, args=[state], daemon=True).start()
     if role == "store":
         from graphquilt.storage.catalog.disk_list import OwnDisk
+        from graphquilt.storage.catalog.ownership import catalog_identity
+        from graphquilt.storage.catalog.versions import cluster_format
         from graphquilt.storage.transport.node import serve
         from graphquilt.storage.transport.wire import listen
 
@@ -76,17 +78,16 @@ def main() -> None:
         listener = listen(node.listen, node.port_of(Port.STORE))
         state.waiting_for = None
         folder = home.data_dir(name) / "store"
-        own_disk = OwnDisk(
-            name, home.volume(name), home.clients.catalog, partial(setattr, state, "waiting_for")
-        )
+        catalog = home.clients.catalog()  # Its connections last. It makes none before the store has forked.
+        own_disk = OwnDisk(name, home.volume(name), catalog, partial(setattr, state, "waiting_for"))
         serve(
             name,
             folder,
             listener,
             tls,
             cores=cores,
-            own_catalog=home.catalog_identity,
-            own_format=home.clients.cluster_format,
+            own_catalog=partial(catalog_identity, catalog),
+            own_format=partial(cluster_format, catalog),
             own_disk=own_disk if "store" in node.roles else None,
         )
     elif role == "coordinator":

@@ -3,27 +3,22 @@
 On SIGTERM a worker first hands over its scratch. Then every role is simply killed, as by a power cut.
 """
 
-import errno
 import logging
 import os
 import signal
-import socket
-import ssl
 import threading
-import time
 from contextlib import suppress
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler
 from importlib.metadata import version
 from pathlib import Path
-from socketserver import ThreadingTCPServer
-from typing import Any, Final, NoReturn
+from typing import Final, NoReturn
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, PROCESS_COLLECTOR, Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from graphquilt.cluster import forks, processes
-from graphquilt.cluster.gateway import Gateway, for_external_etcd
+from graphquilt.cluster.endpoint import Endpoint, Reply, Request
+from graphquilt.cluster.gateway import HINT_SECONDS, Gateway, for_external_etcd, is_hint
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness, want_of_a_fourth
@@ -32,16 +27,16 @@ from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home, Node, Port, Role
+from graphquilt.home.credentials import Rank
+from graphquilt.home.description import quorum_of
 from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs.notice import Notice
-from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
 from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.catalog.versions import FORMAT
-from graphquilt.storage.transport import handshakes, wire
+from graphquilt.storage.transport import wire
 
 log = logging.getLogger(__name__)
 
-_MAX_READER_BYTES: Final = 1 << 14
 _FIXED_PORTS: Final = {
     "catalog": [Port.CATALOG, Port.CATALOG_PEER_A, Port.CATALOG_PEER_B],
     "coordinator": [Port.SCHEDULER],
@@ -63,15 +58,14 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     if warning := want_of_a_fourth(home.require_cluster()):
         log.warning(warning)
 
+    if node in home.require_cluster().gateways:
+        home.credentials.rank = Rank.INNER
     supervisor = Supervisor(home, node, data_dir)
     try:
-        endpoint = _Endpoint((node.listen, node.port), _Handler)
+        listener = wire.listen(node.listen, node.port)
     except OSError as error:
         raise GraphquiltError(f"{name} cannot listen on port {node.port}: {error}") from error
-    endpoint.supervisor = supervisor
-    # Each handshake is left to its request's thread, so that a silent caller holds up nobody.
-    tls = handshakes.guarded(home.credentials.server_context())
-    endpoint.socket = tls.wrap_socket(endpoint.socket, server_side=True, do_handshake_on_connect=False)
+    endpoint = Endpoint(listener, home.credentials, supervisor.answer)
     processes.end_with_any_thread()
     for role in node.services:
         threading.Thread(target=supervisor.keep_running, args=[role], name=role, daemon=True).start()
@@ -79,7 +73,7 @@ def supervise(home: Home, name: str, data_dir: Path) -> None:
     supervisor.loss.start()
     supervisor.watch_for_forks()
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=supervisor.leave).start())
-    endpoint.serve_forever(poll_interval=3600)
+    endpoint.serve()
 
 
 class Supervisor:
@@ -205,16 +199,22 @@ class Supervisor:
                 add(role, family)
         return list(merged.values())
 
-    def answer_post(
-        self,
-        path: str,
-        body: bytes,
-        *,
-        is_from_node: bool,
-        named: set[str],
-        alike: int,
-    ) -> tuple[int, bytes]:
-        """Only nodes may use our own paths. Anything else calls the catalog of the `named` gateways."""
+    def answer(self, request: Request) -> Reply:
+        if request.method == "POST":
+            status, body = self._answer_post(request)
+            may_repeat = request.is_from_node and is_hint(request.path, request.body)
+            return Reply(status, body, lasts=HINT_SECONDS * may_repeat)
+        if request.path == REPORT_PATH:
+            return Reply(HTTPStatus.OK, self.report().model_dump_json().encode())
+        if request.path == "/metrics":
+            return Reply(HTTPStatus.OK, generate_latest(self), CONTENT_TYPE_PLAIN_0_0_4)
+        return Reply(HTTPStatus.NOT_FOUND, b"no such page")
+
+    def _answer_post(self, request: Request) -> tuple[int, bytes]:
+        """Only nodes may use our own paths. Anything else calls the catalog of the gateways that it names."""
+        path, body, is_from_node = request.path, request.body, request.is_from_node
+        named = set(request.members.split())
+        alike = int(request.alike) if request.alike.isdecimal() else 0
         route, _, addressee = path.rpartition("/")
         if route != MARK_PATH and not route.startswith(RESTORE_PATH):
             if self._gateway is None:
@@ -225,7 +225,7 @@ class Supervisor:
                     HTTPStatus.SERVICE_UNAVAILABLE,
                     b"no leader: our cluster.toml has other members than yours",
                 )
-            if 1 < alike < self._home.require_cluster().quorum:
+            if 1 < alike < quorum_of(len(self._member_urls)):
                 return (
                     HTTPStatus.SERVICE_UNAVAILABLE,
                     b"no leader: your cluster.toml lists too few catalog members, so update it or graphquilt",
@@ -264,83 +264,3 @@ class Supervisor:
             if role == "store" and (owner := self._stamp.owner()) and owner.store != self._node.name:
                 return f"a disk of its own: {self._data_dir} is the disk of {owner.store}"
         return None
-
-
-class _Endpoint(ThreadingTCPServer):
-    """The HTTPS server for metrics, the node's report, the members' marks and the catalog's gateway."""
-
-    supervisor: Supervisor
-    allow_reuse_address = True
-    daemon_threads = True
-    request_queue_size = 1024
-
-    def get_request(self) -> tuple[socket.socket, Any]:
-        try:
-            return super().get_request()
-        except OSError as error:
-            # Asking again at once would only spin. A caller can cause other errors, and must not slow us.
-            if error.errno in (errno.EMFILE, errno.ENFILE):
-                time.sleep(0.01)
-            raise
-
-    def handle_error(self, request: object, client_address: object) -> None:
-        log.exception("could not answer a request")
-
-
-class _Handler(BaseHTTPRequestHandler):
-    server: _Endpoint
-    connection: ssl.SSLSocket
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-    wbufsize = -1  # The headers and the body then go in one packet.
-    timeout = 30
-
-    def handle(self) -> None:
-        with suppress(OSError):  # The caller is a stranger, or has gone.
-            self.connection.do_handshake()
-            super().handle()
-
-    def finish(self) -> None:
-        with suppress(OSError):
-            super().finish()
-
-    def do_GET(self) -> None:
-        supervisor = self.server.supervisor
-        if self.path == REPORT_PATH:
-            self._send(HTTPStatus.OK, supervisor.report().model_dump_json().encode())
-        elif self.path == "/metrics":
-            self._send(HTTPStatus.OK, generate_latest(supervisor), CONTENT_TYPE_PLAIN_0_0_4)
-        else:
-            self.send_error(HTTPStatus.NOT_FOUND)
-
-    def do_POST(self) -> None:
-        length = self.headers.get("Content-Length", "")
-        is_from_node = wire.common_name(self.connection) == wire.WRITER
-        if (
-            not length.isdecimal()
-            or len(length) > 12
-            or (int(length) > _MAX_READER_BYTES and not is_from_node)
-        ):
-            self.send_error(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, "request is too large")
-            return
-        body = self.rfile.read(int(length))
-        named = set(self.headers.get(MEMBERS_HEADER, "").split())
-        alike = self.headers.get(ALIKE_HEADER, "")
-        status, reply = self.server.supervisor.answer_post(
-            self.path,
-            body,
-            is_from_node=is_from_node,
-            named=named,
-            alike=int(alike) if alike.isdecimal() else 0,
-        )
-        self._send(status, reply)
-
-    def log_message(self, format: str, *args: object) -> None:
-        """Requests are not logged, since nearly all of them are scrapes."""
-
-    def _send(self, status: int, body: bytes, content_type: str = "application/json") -> None:
-        self.send_response(status)
-        self.send_header("Content-Type", content_type)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)

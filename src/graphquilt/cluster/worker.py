@@ -55,21 +55,19 @@ def poll_seconds(workers: int) -> float:
 def _leaders(home: Home) -> Iterator[str]:
     """The address of the leader's scheduler, again and again, whenever there is a leader.
 
-    Each worker polls a single member, and asks a quorum only if that tells of a change.
+    Each poll goes to a single member. A quorum is asked only if that tells of a new leader.
     """
-    cluster = home.require_cluster()
     catalog = home.clients.catalog()
-    hints = home.clients.catalog(random.sample(cluster.gateways, len(cluster.gateways)), believes_one=True)
-    workers = len(cluster.having("worker"))
+    workers = len(home.require_cluster().having("worker"))
     leader = None
     while True:
         time.sleep(poll_seconds(workers))
         with suppress(UnavailableError):
-            hint = hints.hint(LEADER)
-            if (hint and hint.revision) != (leader and leader.fence):
-                leader = election.leader(catalog)
-            if leader:
-                yield leader.address
+            if hint := catalog.hint(LEADER):
+                if not (leader and leader.fence == hint.revision):
+                    leader = election.leader(catalog)
+                if leader:
+                    yield leader.address
 
 
 class _Service:

@@ -22,10 +22,11 @@ import secrets
 import socket
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
-from graphquilt.errors import UnavailableError, UsageError
+from graphquilt.errors import UsageError
 from graphquilt.forks import cached_property
 from graphquilt.home.config import Config
 from graphquilt.home.credentials import Credentials
@@ -59,6 +60,12 @@ def _local_folder(parent: Path, url: str, *, is_needed: bool = True) -> Path:
             return private_folder(parent, name, must_last=True)
     # A reader needs no disk, and a guest has its own, so any name will do that nobody else can prepare.
     return parent / f"{name}+{secrets.token_hex(8)}"
+
+
+@lru_cache(4)
+def _described(content: bytes, source: str) -> ClusterDescription:
+    """Parsing 600 entries takes as long as a hundred reports."""
+    return parse_toml(content, ClusterDescription, source=source)
 
 
 class Home:
@@ -159,8 +166,8 @@ class Home:
 
     def latest_cluster(self) -> ClusterDescription:
         """As the file has it now, and not as it was when this process started."""
-        with suppress(UnavailableError, UsageError):  # Someone may be editing the file.
-            return Home(self.location).require_cluster()
+        with suppress(OSError, UsageError):  # Someone may be editing the file.
+            return _described(self.description_file.read_bytes(), str(self.description_file))
         return self.require_cluster()
 
     @property

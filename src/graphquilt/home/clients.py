@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, NamedTuple
 from graphquilt.errors import UsageError
 from graphquilt.home.credentials import Credentials
 from graphquilt.home.description import ClusterDescription, Node, Port
-from graphquilt.storage.catalog import versions
 from graphquilt.storage.catalog.etcd import EtcdCatalog
 from graphquilt.upgrade.own_etcd import OwnEtcdCatalog
 
@@ -80,10 +79,6 @@ class Clients(NamedTuple):
             multiplexer=multiplexer,
             is_reader=self.is_reader,
         )
-
-    def cluster_format(self) -> int:
-        with closing(self.catalog()) as catalog:
-            return versions.cluster_format(catalog)
 
     def _given_up(self) -> set["BlobRef"]:
         from graphquilt.storage.catalog import given_up

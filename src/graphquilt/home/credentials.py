@@ -1,11 +1,15 @@
 """The files by which a machine or a reader proves who it is. docs/security.md gives the reasoning."""
 
+import hmac
 import ssl
 from collections.abc import Iterable
+from contextlib import suppress
 from datetime import UTC, datetime
+from enum import StrEnum
 from pathlib import Path
 from typing import Final
 
+from graphquilt import forks
 from graphquilt.errors import UsageError
 from graphquilt.storage.transport.wire import Keys
 
@@ -13,10 +17,20 @@ HEEDS_THE_BOLT: Final = "graphquilt-heeds-the-bolt"
 """We offer this as a protocol in each handshake. By that, etcd's proxy tells us from older releases."""
 
 
+class Rank(StrEnum):
+    """Supervisors serve each of these apart from the readers, so that a crowd holds up only its own kind."""
+
+    INNER = "inner"
+    """The catalog's members and the coordinators."""
+    NODE = "node"
+
+
 class _ClientContext(ssl.SSLContext):
+    badges: tuple[str, ...] = ()
+
     def set_alpn_protocols(self, alpn_protocols: Iterable[str]) -> None:
         """HTTP libraries call this on the context that they are given."""
-        super().set_alpn_protocols([*alpn_protocols, HEEDS_THE_BOLT])
+        super().set_alpn_protocols([*alpn_protocols, HEEDS_THE_BOLT, *self.badges])
 
 
 class Credentials:
@@ -29,6 +43,8 @@ class Credentials:
         self.ca_key = folder / "ca.key"
         self.cert = folder / "cert.pem"
         self.key = folder / "key.pem"
+        self.rank = Rank.NODE
+        """What our calls claim, if these are a node's credentials."""
 
     @property
     def is_node(self) -> bool:
@@ -52,8 +68,16 @@ class Credentials:
         dates = (ssl.cert_time_to_seconds(str(ca["notAfter"])) for ca in self.client_context().get_ca_certs())
         return datetime.fromtimestamp(min(dates), UTC)
 
+    def badge(self, rank: Rank) -> str:
+        """A protocol that only nodes know to offer. A supervisor sees it before it pays for a handshake."""
+        return f"graphquilt-{hmac.digest(self.ca_key.read_bytes(), rank.encode(), 'sha256')[:8].hex()}"
+
     def client_context(self, *, check_hostname: bool = False) -> ssl.SSLContext:
-        context = self._load(_ClientContext(ssl.PROTOCOL_TLS_CLIENT), self.ca)
+        with forks.held_off():
+            context = _ClientContext(ssl.PROTOCOL_TLS_CLIENT)
+            self._load(context, self.ca)
+        with suppress(OSError):  # A reader has none.
+            context.badges = (self.badge(self.rank),)
         context.set_alpn_protocols(["http/1.1"])
         # All our machines share one identity, so checking their host names would prove nothing more.
         context.check_hostname = check_hostname

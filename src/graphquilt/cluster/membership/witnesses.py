@@ -20,8 +20,8 @@ from graphquilt.cluster.marks import Head, Mark
 from graphquilt.cluster.membership.member_disk import MemberDisk
 from graphquilt.errors import UnavailableError
 from graphquilt.home import ClusterDescription, Node, Port
-from graphquilt.storage.catalog.etcd_members import Poster
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.poster import Poster
 from graphquilt.storage.durable import make_folder, overwrite_checked, read_checked
 from graphquilt.storage.grouping import grouped
 

@@ -7,7 +7,7 @@ wait for it, and writes nothing that the volume would hide.
 import random
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import Final
 
 from graphquilt.errors import AccessDeniedError, UnavailableError
@@ -51,13 +51,13 @@ class OwnDisk:
         self,
         store: str,
         volume: Volume,
-        open_catalog: Callable[[], Catalog],
+        catalog: Catalog,
         wait_for: Callable[[str | None], None] = lambda what: None,
     ) -> None:
         """`list_soon` tells `wait_for` which volume the store waits for, if any."""
         self.volume = volume
         self._store = store
-        self._open_catalog = open_catalog
+        self._catalog = catalog
         self._wait_for = wait_for
         self._awaited: str | None = None
 
@@ -76,8 +76,7 @@ class OwnDisk:
         if not self.volume.disk():
             with locked(self.volume.folder):
                 if not self.volume.disk():
-                    with closing(self._open_catalog()) as catalog:
-                        self._list(catalog)
+                    self._list(self._catalog)
 
     def _list(self, catalog: Catalog) -> None:
         entry = catalog.get(_PREFIX + self._store)

@@ -9,7 +9,13 @@ from typing import Final
 
 from graphquilt.errors import OutcomeUnknownError, UnavailableError
 from graphquilt.storage.catalog import ABSENT, IS_POLLING, Catalog, Entry
-from graphquilt.storage.catalog.etcd_members import Json, LeaseEndedError, Members, UnconfirmedError
+from graphquilt.storage.catalog.etcd_members import (
+    Json,
+    LeaseEndedError,
+    Members,
+    UnconfirmedError,
+    pause_after,
+)
 from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, require_format
 
 FORMING: Final = "forming"
@@ -58,7 +64,7 @@ class EtcdCatalog:
 
     def hint(self, key: str) -> Entry | None:
         """What one member has lately had. This costs etcd next to nothing, and may be stale."""
-        reply = self._members.call("kv/range", {"key": self._key(key), "serializable": True})
+        reply = self._members.hint({"key": self._key(key), "serializable": True})
         return self._entries(reply).get(key)
 
     def scan(self, prefix: str) -> dict[str, Entry]:
@@ -169,13 +175,13 @@ class EtcdCatalog:
 
     def _bolt_once_formed(self) -> int:
         """Raises `OutdatedError` if it keeps this release out."""
-        deadline = time.monotonic() + _FORMING_SECONDS
+        began = time.monotonic()
         while (entry := self._forming()) and is_forming(entry.value):
-            if time.monotonic() > deadline:
+            if time.monotonic() - began > _FORMING_SECONDS:
                 raise UnavailableError(
                     "waiting for every member to join the new catalog: see `graphquilt cluster status`"
                 )
-            time.sleep(0.2)
+            time.sleep(pause_after(time.monotonic() - began, 2))
         if entry is None:
             return ABSENT
         require_format(int(entry.value.removeprefix(_BOLT)), "the cluster")

@@ -6,26 +6,22 @@ renewals that count for nothing. In both cases no second member says the same. A
 in time can mislead one more, so the catalog that we run ourselves asks three: see docs/catalog.md.
 """
 
-import http.client
-import itertools
+import _thread
 import json
 import random
 import re
-import select
 import ssl
 import threading
 import time
-from base64 import b64encode
-from collections import defaultdict, deque
-from collections.abc import Callable, Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from http import HTTPStatus
 from queue import Empty, SimpleQueue
 from typing import Any, Final, TypeAlias, TypeVar
-from urllib.parse import SplitResult, unquote_to_bytes, urlsplit
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError, UnavailableError, UsageError
+from graphquilt.storage.catalog.poster import LaterError, NotSentError, Poster
 
 Json: TypeAlias = dict[str, Any]
 T = TypeVar("T")
@@ -42,6 +38,10 @@ _FIRST_TIMEOUT: Final = 2.0
 _COMMIT_TIMEOUT: Final = 5.0
 _TRIES: Final = 5
 _RETRY_SECONDS: Final = 0.2
+_LONGEST_PAUSE: Final = 5.0
+_CROWD_PATIENCE: Final = 30
+"""A call waits so many times as long for gateways that say that they are busy."""
+_STUCK_SECONDS: Final = 60.0
 _LATE_SECONDS: Final = 0.2
 """Whenever no answer has come for this long, one more member is asked."""
 _CONFIRMED_SECONDS: Final = 2.0
@@ -52,81 +52,14 @@ _NEEDS_LEADER: Final = {"Grpc-Metadata-hasleader": "true"}
 # etcd's status codes lump together errors with different meanings, so we match on the message.
 _NOT_PROPOSED: Final = "no leader|too many requests|not supported for learner"
 _TOO_LARGE: Final = "request is too large|larger than max|too many operations"
-_IDLE_SECONDS: Final = 5.0
-_CONNECT_SECONDS: Final = 4.0
-
-
-class NotSentError(OSError):
-    """There was no connection, so the server has done nothing."""
-
-
-class Poster:
-    """Small HTTPS requests on kept connections. A commit makes forty, for which httpx is too slow.
-
-    Safe to share between threads.
-    """
-
-    def __init__(self, tls: ssl.SSLContext, headers: Mapping[str, str] | None = None) -> None:
-        self._tls = tls
-        self._headers = {name: value.encode() for name, value in (headers or {}).items()}
-        self._idle: defaultdict[str, deque[tuple[http.client.HTTPSConnection, float]]] = defaultdict(deque)
-        self._is_closed = False
-
-    def post(self, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
-        """The reply's status and content. Every failure is an `OSError`."""
-        target = urlsplit(url)
-        headers = self._headers
-        if login := target.netloc.rpartition("@")[0]:
-            headers = headers | {"Authorization": b"Basic " + b64encode(unquote_to_bytes(login))}
-        connection = self._take_idle(target.netloc) or self._connect(target, min(timeout, _CONNECT_SECONDS))
-        try:
-            connection.sock.settimeout(timeout)
-            connection.request("POST", target.path, body, headers)
-            with connection.getresponse() as response:
-                content = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            connection.close()
-            raise OSError(repr(error)) from error
-        self._idle[target.netloc].append((connection, time.monotonic()))
-        if self._is_closed:
-            self.close()
-        return response.status, content
-
-    def close(self) -> None:
-        """A connection that is in use is closed when its request ends."""
-        self._is_closed = True
-        for idle in list(self._idle.values()):
-            with suppress(IndexError):
-                while True:
-                    idle.pop()[0].close()
-
-    def _take_idle(self, address: str) -> http.client.HTTPSConnection | None:
-        with suppress(IndexError):
-            while True:
-                connection, since = self._idle[address].pop()
-                if connection.sock and time.monotonic() - since < _IDLE_SECONDS:
-                    hang_up = select.poll()
-                    hang_up.register(connection.sock, select.POLLIN)
-                    if not hang_up.poll(0):
-                        return connection
-                connection.close()
-        return None
-
-    def _connect(self, target: SplitResult, seconds: float) -> http.client.HTTPSConnection:
-        connection = None
-        try:
-            address = target.netloc.rpartition("@")[2]
-            connection = http.client.HTTPSConnection(address, timeout=seconds, context=self._tls)
-            connection.connect()
-        except (OSError, ValueError, http.client.InvalidURL) as error:
-            if connection:
-                connection.close()
-            raise NotSentError(repr(error)) from error
-        return connection
 
 
 class _NotAppliedError(Exception):
     """The member certainly did nothing, so the request may go to another."""
+
+
+class _BusyError(_NotAppliedError):
+    """The gateway is at work for a crowd."""
 
 
 class _NoAnswerError(Exception):
@@ -139,6 +72,33 @@ class LeaseEndedError(Exception):
 
 class UnconfirmedError(UnavailableError):
     """Some members answered, but too few of them, or not alike."""
+
+
+def pause_after(seconds: float, longest: float) -> float:
+    """For a caller that has failed for so long. It is drawn at random, so no crowd returns together."""
+    return random.uniform(0.5, 1) * max(_RETRY_SECONDS, min(seconds / 3, longest))
+
+
+class _Tries:
+    """When a call tries again, how long it then waits for an answer, and when it gives up."""
+
+    def __init__(self, began: float, patience: float, timeout: float) -> None:
+        self._began = began
+        self._patience = patience
+        self._deadline = began + patience
+        self._first_timeout = self.timeout = timeout
+        """It starts short, to leave a paused member quickly, and grows if all of them seem slow."""
+
+    def pause(self, *, is_busy: bool) -> float | None:
+        """Until the next try, if there is one."""
+        now = time.monotonic()
+        if is_busy:
+            pause = pause_after(now - self._began, _LONGEST_PAUSE)
+            self._deadline = min(now + pause + self._patience, self._began + self._patience * _CROWD_PATIENCE)
+        else:
+            pause = pause_after(now - self._began, min(self._patience / _TRIES, _LONGEST_PAUSE))
+            self.timeout = min(self.timeout + self._first_timeout, _TRIES * self._first_timeout)
+        return None if now > self._deadline else min(pause, self._deadline - now)
 
 
 class Members:
@@ -176,22 +136,28 @@ class Members:
 
     def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
         """The answer of one member."""
-        deadline = time.monotonic() + self._patience
-        for attempt in itertools.count(1):
-            # The timeout starts short, to leave a paused member quickly, and grows if all of them seem slow.
-            timeout = self._timeout * attempt if repeatable else self._commit_timeout
+        tries = _Tries(time.monotonic(), self._patience, self._timeout)
+        while True:
+            timeout = tries.timeout if repeatable else self._commit_timeout
+            is_busy = False
             for member in self._order:
                 try:
                     return self._post(f"{member}/v3/{route}", request, timeout)
                 except (_NotAppliedError, _NoAnswerError) as error:
                     failure = error
+                is_busy |= isinstance(failure, _BusyError)
                 self._ask_last(member)
                 if isinstance(failure, _NoAnswerError) and not repeatable:
                     raise OutcomeUnknownError(f"{_shown(member)} did not confirm a commit: {failure}")
-            if time.monotonic() > deadline:
-                break
-            time.sleep(_RETRY_SECONDS)
-        raise UnavailableError(self._waiting(failure))
+            if (pause := tries.pause(is_busy=is_busy)) is None:
+                raise UnavailableError(self._waiting(failure))
+            time.sleep(pause)
+
+    def hint(self, request: Json) -> Json:
+        """What any one member has. It is drawn each time, which keeps the connections to all of them open."""
+        drawn = random.sample(self._order, len(self._order))
+        with closing(self._answers(partial(self._read_from, request), drawn, needed=1)) as answers:
+            return next(answers)[1]
 
     def read(self, request: Json) -> Json:
         """A range of keys that enough members give alike. Its header names a revision at which it held."""
@@ -200,7 +166,7 @@ class Members:
         def revision(member: str) -> int:
             return int(seen[member]["header"]["revision"])
 
-        with closing(self._answers(partial(self._read_from, request))) as answers:
+        with closing(self._answers(partial(self._read_from, request), self._order, self._needed)) as answers:
             while True:
                 member, reply = next(answers)
                 seen[member] = reply
@@ -249,7 +215,7 @@ class Members:
             return int(reply["result"].get("TTL", 0)) > 0
 
         said: dict[bool, list[str]] = {True: [], False: []}
-        with closing(self._answers(renew_at)) as answers:
+        with closing(self._answers(renew_at, self._order, self._needed)) as answers:
             while True:
                 member, is_alive = next(answers)
                 said[is_alive].append(member)
@@ -266,22 +232,26 @@ class Members:
             reply["header"]["revision"] = request["revision"]
         return reply
 
-    def _answers(self, ask: Callable[[str, float], T]) -> Generator[tuple[str, T], None, None]:
+    def _answers(
+        self, ask: Callable[[str, float], T], members: Sequence[str], needed: int
+    ) -> Generator[tuple[str, T], None, None]:
         """Each member's answer as it comes, until the caller has enough. Raises if it never has."""
         results: SimpleQueue[tuple[str, T | Exception]] = SimpleQueue()
         has_enough = threading.Event()
-        deadline = time.monotonic() + self._patience
-        unasked = list(self._order)
+        began = time.monotonic()
+        unasked = list(members)
+        looks = iter(range(int((self._patience * _CROWD_PATIENCE + _STUCK_SECONDS) / _LATE_SECONDS)))
+        """A thread that is stuck is not waited for. These are counted, since our process may be paused."""
 
         def keep_asking(member: str) -> T:
-            attempt = 1
+            tries = _Tries(began, self._patience, self._timeout)
             while True:
                 try:
-                    return ask(member, self._timeout * attempt)
-                except (_NotAppliedError, _NoAnswerError):
-                    if time.monotonic() > deadline or has_enough.wait(_RETRY_SECONDS):
+                    return ask(member, tries.timeout)
+                except (_NotAppliedError, _NoAnswerError) as error:
+                    pause = tries.pause(is_busy=isinstance(error, _BusyError))
+                    if pause is None or has_enough.wait(pause):
                         raise
-                attempt += 1
 
         def report(member: str) -> None:
             result: T | Exception
@@ -293,21 +263,26 @@ class Members:
 
         def ask_next() -> None:
             if unasked:
-                threading.Thread(target=report, args=[unasked.pop(0)], name="catalog", daemon=True).start()
+                member = unasked.pop(0)
+                try:
+                    # `Thread.start` would wait for ever for a thread that finds no memory.
+                    _thread.start_new_thread(report, (member,))
+                except RuntimeError as error:
+                    results.put((member, _NotAppliedError(error)))
 
         def next_result() -> tuple[str, T | Exception]:
-            while unasked:
+            for _ in looks:
                 with suppress(Empty):
                     return results.get(timeout=_LATE_SECONDS)
                 ask_next()
-            return results.get()
+            return "", _NoAnswerError("a call has hung")
 
         answered = []
         failure: Exception | None = None
         try:
-            for _ in range(self._needed):
+            for _ in range(needed):
                 ask_next()
-            for ended in range(1, len(self._order) + 1):
+            for ended in range(1, len(members) + 1):
                 member, result = next_result()
                 if isinstance(result, _NotAppliedError | _NoAnswerError):
                     failure = result
@@ -316,11 +291,11 @@ class Members:
                 else:
                     answered.append(member)
                     yield member, result
-                if ended >= self._needed:
+                if ended >= needed:
                     ask_next()
         finally:
             has_enough.set()
-        if len(answered) >= self._needed:
+        if len(answered) >= needed:
             raise UnconfirmedError(
                 f"waiting for the catalog to agree: {', '.join(map(_shown, answered))} differ"
             )
@@ -340,6 +315,8 @@ class Members:
         try:
             status, content = self._poster.post(url, json.dumps(request).encode(), timeout)
             reply: Json = json.loads(content) if status == HTTPStatus.OK else {"error": content.decode()}
+        except LaterError as error:
+            raise _BusyError(error) from error
         except NotSentError as error:
             raise _NotAppliedError(error) from error
         except (OSError, ValueError) as error:

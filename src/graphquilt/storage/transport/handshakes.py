@@ -2,6 +2,7 @@
 
 import math
 import resource
+import select
 import socket
 import ssl
 import threading
@@ -14,6 +15,8 @@ from graphquilt.storage.transport import wire
 HANDSHAKE_SECONDS: Final = 30
 _MOST_STRANGERS: Final = 2048
 """For each process. All of a large fleet's task processes may call a store at once, and it has several."""
+_MOST_READERS: Final = 1 << 15
+"""Their connections take about a gigabyte."""
 
 
 class _Crowd:
@@ -56,26 +59,50 @@ class _Crowd:
             socket.socket.shutdown(connection, socket.SHUT_RDWR)  # That of `SSLSocket` would turn TLS off.
 
 
+class Guard:
+    """Limits the number and the age of a server's unfinished handshakes, and the number of its readers."""
+
+    def __init__(self) -> None:
+        self._strangers = _Crowd(share=1 / 4, most=_MOST_STRANGERS, seconds=HANDSHAKE_SECONDS)
+        self._readers = _Crowd(share=1 / 3, most=_MOST_READERS)
+
+    def admit(self, connection: socket.socket) -> None:
+        self._strangers.admit(connection)
+
+    def note_greeted(self, connection: socket.socket, common_name: str | None) -> None:
+        self._strangers.forget(connection)
+        if common_name == wire.READER:
+            self._readers.admit(connection)
+
+    def forget(self, connection: socket.socket) -> None:
+        """Call this before the connection is closed."""
+        self._strangers.forget(connection)
+        self._readers.forget(connection)
+
+
 def guarded(server: ssl.SSLContext) -> ssl.SSLContext:
-    """Limit the number and the age of this context's unfinished handshakes, and the number of its readers.
+    """Give this context's sockets a `Guard`.
 
     The server must call `do_handshake`, or have `wrap_socket` do so. It may use threads or an event loop.
     """
-    strangers = _Crowd(share=1 / 4, most=_MOST_STRANGERS, seconds=HANDSHAKE_SECONDS)
-    readers = _Crowd(share=1 / 3)
+    guard = Guard()
 
     class Connection(ssl.SSLSocket):
         def do_handshake(self, block: bool = False) -> None:
-            strangers.admit(self)
+            guard.admit(self)
             super().do_handshake(block)
-            strangers.forget(self)
-            if wire.common_name(self) == wire.READER:
-                readers.admit(self)
+            guard.note_greeted(self, wire.common_name(self))
 
         def close(self) -> None:
-            strangers.forget(self)
-            readers.forget(self)
+            guard.forget(self)
             super().close()
 
     server.sslsocket_class = Connection
     return server
+
+
+def has_hung_up(connection: socket.socket) -> bool:
+    """A busy server that served those who have tired of waiting would never get to the others in time."""
+    poll = select.poll()
+    poll.register(connection, select.POLLRDHUP)
+    return bool(poll.poll(0))

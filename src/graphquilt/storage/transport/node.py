@@ -5,7 +5,6 @@ four system calls, and the threads of one process would spend longer on passing 
 """
 
 import os
-import select
 import socket
 import ssl
 import threading
@@ -77,19 +76,12 @@ def serve(
         try:
             # Linux wakes those that block here in turn, which spreads the connections evenly.
             connection, _ = listener.accept()
-            if _has_hung_up(connection):
+            if handshakes.has_hung_up(connection):
                 connection.close()
             else:
                 threading.Thread(target=handle, args=[connection], daemon=True).start()
         except (OSError, RuntimeError):
             time.sleep(0.1)  # Out of descriptors or threads, until some connection ends.
-
-
-def _has_hung_up(connection: socket.socket) -> bool:
-    """A busy store that greeted those who have tired of waiting would never get to the others in time."""
-    poll = select.poll()
-    poll.register(connection, select.POLLRDHUP)
-    return bool(poll.poll(0))
 
 
 def _keep_unmapping_tables() -> None:

@@ -97,7 +97,7 @@ def unpack_indices(packed: bytes) -> NDArray[np.uint32]:
     return planes.reshape(4, -1).T.copy().view(np.uint32).cumsum(dtype=np.uint32)
 
 
-def common_name(connection: ssl.SSLSocket) -> str | None:
+def common_name(connection: ssl.SSLSocket | ssl.SSLObject) -> str | None:
     """The common name in the other side's certificate, which says whether it is a node or a reader."""
     subject: Any = (connection.getpeercert() or {}).get("subject", ())
     return dict(pair for group in subject for pair in group).get("commonName")
