@@ -55,6 +55,7 @@ POLL_SECONDS: Final = 0.2
 PING_SECONDS: Final = 5.0
 COUNT_WORKERS_SECONDS: Final = 10.0
 STORES_ASKED: Final = 8
+WORKERS_ASKED: Final = 64
 STAND_ASIDE_SECONDS: Final = 15.0
 """A leader that has stepped down for a standby stays out of elections for this long."""
 GIVE_WAY_SECONDS: Final = 1.0
@@ -80,6 +81,7 @@ class Scheduler:
         self._node = node
         self._answered_at: float | None = None
         self._has_started = threading.Event()
+        self._workers = 0
 
     @property
     def answers(self) -> bool:
@@ -88,6 +90,12 @@ class Scheduler:
     def start(self) -> None:
         for job in (self._keep_running, self._keep_probing):
             threading.Thread(target=job, daemon=True).start()
+
+    def note_workers(self, count: int) -> None:
+        """While a fleet joins, our own call waits behind theirs. One that gains workers answers."""
+        if count > self._workers:
+            self._answered_at = time.monotonic()
+        self._workers = count
 
     def await_start(self) -> None:
         """One that takes longer must not keep the cluster without a leader."""
@@ -227,6 +235,7 @@ def _take_term(
         unreachable = len(state.seconds_unreachable()) if leader.is_idle else 0
         fleet.heartbeat.is_cut_off = state.is_cut_off
         workers = count_reached(fleet.engine.machines())
+        scheduler.note_workers(workers)
         loss = None if fleet.heartbeat.has_long_task and not leader.is_idle else own_loss.share
         announcer.announce(
             has_scheduler=scheduler.answers, unreachable=unreachable, workers=workers, loss=loss
@@ -272,9 +281,12 @@ def _rest_lossy_machines(home: Home, engine: "DaskEngine", health: Health) -> No
 
 
 def _count_workers_up(home: Home) -> int:
-    """The workers that answer us, and that need nothing but a leader."""
-    answers = reports.ask(home, home.require_cluster().having("worker")).values()
-    return sum(report.waiting.get("worker") in (None, reports.NO_LEADER) for report in answers)
+    """The workers that answer us, and that need nothing but a leader. In a large fleet it is an estimate."""
+    workers = home.require_cluster().having("worker")
+    asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
+    answers = reports.ask(home, asked).values()
+    up = sum(report.waiting.get("worker") in (None, reports.NO_LEADER) for report in answers)
+    return up * len(workers) // len(asked)
 
 
 def _win_election(

@@ -83,7 +83,7 @@ class Handicaps:
     """What one coordinator has seen of the others' terms. It keeps this for life."""
 
     def __init__(self, workers: int = 0, count_up: Callable[[], int] = int) -> None:
-        """The cluster has so many `workers`. `count_up` asks them all, and may take seconds."""
+        """The cluster has so many `workers`. `count_up` asks them, and may take seconds."""
         self.own_loss = LossMeter()
         self._workers = workers
         self._count_up = count_up

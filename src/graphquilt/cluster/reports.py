@@ -4,6 +4,7 @@ import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 from datetime import datetime
 from typing import Final, Literal
 
@@ -13,7 +14,9 @@ from pydantic import Field, ValidationError
 from graphquilt.cluster.marks import Mark
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.settings import Frozen
+from graphquilt.storage.catalog.etcd_members import pause_after
 from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.poster import LaterError, Poster
 from graphquilt.storage.catalog.versions import UNSTATED
 
 REPORT_PATH: Final = "/report"
@@ -28,6 +31,7 @@ NO_LEADER: Final = "a coordinator to join"
 """What a worker waits for until it can take a leader's calls."""
 THIS_PROCESS: Final = secrets.token_hex(4)
 _TIMEOUT_SECONDS: Final = 1.5
+_CROWD_SECONDS: Final = 15
 
 DiskState = Literal["empty", "sound", "suspect", "moved", "outdated"]
 """Only a sound disk runs. The last three are a copy, another host's, and one of an earlier epoch."""
@@ -105,17 +109,19 @@ def ask(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
 
 def ask_addresses(home: Home, nodes: Sequence[Node]) -> dict[str, NodeReport]:
     """The report of whichever node answers at each node's address."""
-    tls = home.credentials.client_context()
 
     def ask_one(node: Node) -> NodeReport | None:
-        url = node.url(Port.SUPERVISOR) + REPORT_PATH
-        try:
-            answer = httpx.get(url, verify=tls, timeout=_TIMEOUT_SECONDS, trust_env=False)
-            return NodeReport.model_validate_json(answer.content)
-        except (httpx.HTTPError, httpx.InvalidURL, UnicodeError, ValidationError):
-            return None
+        """One that says "later" is up."""
+        began = time.monotonic()
+        with suppress(OSError, ValidationError):
+            while (seconds := time.monotonic() - began) < _CROWD_SECONDS:
+                with suppress(LaterError):
+                    _, content = poster.get(node.url(Port.SUPERVISOR) + REPORT_PATH, _TIMEOUT_SECONDS)
+                    return NodeReport.model_validate_json(content)
+                time.sleep(pause_after(seconds, _CROWD_SECONDS))
+        return None
 
-    with ThreadPoolExecutor(max_workers=128) as pool:
+    with closing(Poster(home.credentials.client_context())) as poster, ThreadPoolExecutor(128) as pool:
         reports = pool.map(ask_one, nodes)
     return {node.name: report for node, report in zip(nodes, reports, strict=True) if report}
 

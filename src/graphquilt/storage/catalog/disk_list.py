@@ -4,7 +4,6 @@ A disk is listed before it takes a precious blob. So a store that starts before 
 wait for it, and writes nothing that the volume would hide.
 """
 
-import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,10 +13,11 @@ from graphquilt.errors import AccessDeniedError, UnavailableError
 from graphquilt.paths import locked
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.catalog.etcd_members import pause_after
 from graphquilt.storage.volume import Volume
 
 _PREFIX: Final = "disks/"
-_RETRY_SECONDS: Final = 2.0
+_LONGEST_PAUSE: Final = 8.0
 
 
 class _Listing(Frozen):
@@ -63,13 +63,14 @@ class OwnDisk:
 
     def list_soon(self) -> None:
         """Keep trying until it is listed. A disk of version 0.4 already has blobs, and may get no more."""
+        began = time.monotonic()
         while True:
             with suppress(UnavailableError, AccessDeniedError, OSError):
                 self.require_listed()
                 self._wait_for(None)
                 return
             self._wait_for(self._awaited)
-            time.sleep(random.uniform(0, _RETRY_SECONDS))
+            time.sleep(pause_after(time.monotonic() - began, _LONGEST_PAUSE))
 
     def require_listed(self) -> None:
         """Only a disk that is new, or is mounted in a new place, needs the catalog for this."""

@@ -154,9 +154,8 @@ class Members:
             time.sleep(pause)
 
     def hint(self, request: Json) -> Json:
-        """What any one member has. It is drawn each time, which keeps the connections to all of them open."""
-        drawn = random.sample(self._order, len(self._order))
-        with closing(self._answers(partial(self._read_from, request), drawn, needed=1)) as answers:
+        """What any member has. Each is asked once at most, in a drawn order that keeps all lines open."""
+        with closing(self._answers(partial(self._read_from, request), is_hint=True)) as answers:
             return next(answers)[1]
 
     def read(self, request: Json) -> Json:
@@ -166,7 +165,7 @@ class Members:
         def revision(member: str) -> int:
             return int(seen[member]["header"]["revision"])
 
-        with closing(self._answers(partial(self._read_from, request), self._order, self._needed)) as answers:
+        with closing(self._answers(partial(self._read_from, request))) as answers:
             while True:
                 member, reply = next(answers)
                 seen[member] = reply
@@ -215,7 +214,7 @@ class Members:
             return int(reply["result"].get("TTL", 0)) > 0
 
         said: dict[bool, list[str]] = {True: [], False: []}
-        with closing(self._answers(renew_at, self._order, self._needed)) as answers:
+        with closing(self._answers(renew_at)) as answers:
             while True:
                 member, is_alive = next(answers)
                 said[is_alive].append(member)
@@ -233,18 +232,20 @@ class Members:
         return reply
 
     def _answers(
-        self, ask: Callable[[str, float], T], members: Sequence[str], needed: int
+        self, ask: Callable[[str, float], T], *, is_hint: bool = False
     ) -> Generator[tuple[str, T], None, None]:
         """Each member's answer as it comes, until the caller has enough. Raises if it never has."""
         results: SimpleQueue[tuple[str, T | Exception]] = SimpleQueue()
         has_enough = threading.Event()
         began = time.monotonic()
+        members = random.sample(self._order, len(self._order)) if is_hint else self._order
+        needed, patience = (1, 0.0) if is_hint else (self._needed, self._patience)
         unasked = list(members)
-        looks = iter(range(int((self._patience * _CROWD_PATIENCE + _STUCK_SECONDS) / _LATE_SECONDS)))
+        looks = iter(range(int((patience * _CROWD_PATIENCE + _STUCK_SECONDS) / _LATE_SECONDS)))
         """A thread that is stuck is not waited for. These are counted, since our process may be paused."""
 
         def keep_asking(member: str) -> T:
-            tries = _Tries(began, self._patience, self._timeout)
+            tries = _Tries(began, patience, self._timeout)
             while True:
                 try:
                     return ask(member, tries.timeout)

@@ -107,9 +107,15 @@ class Poster:
 
     def post(self, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
         """The reply's status and content. Every failure is an `OSError`."""
+        return self._send("POST", url, body, timeout)
+
+    def get(self, url: str, timeout: float) -> tuple[int, bytes]:
+        return self._send("GET", url, b"", timeout)
+
+    def _send(self, method: str, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
         target = urlsplit(url)
         login, _, address = target.netloc.rpartition("@")
-        head = f"POST {target.path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}\r\n"
+        head = f"{method} {target.path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}\r\n"
         if login:
             head += f"Authorization: Basic {b64encode(unquote_to_bytes(login)).decode()}\r\n"
         idle = self._take_idle(address, _FRESH_SECONDS if url.endswith("/txn") else IDLE_SECONDS)
@@ -147,11 +153,6 @@ class Poster:
         try:
             return _Connection(target, self._tls, seconds)
         except (OSError, ValueError) as error:
-            if is_later(error):
+            if _LATER_REASON in str(error):
                 raise LaterError(LATER.decode()) from error
             raise NotSentError(repr(error)) from error
-
-
-def is_later(error: BaseException) -> bool:
-    """Whether a handshake has failed for `LATER_ALERT`."""
-    return _LATER_REASON in str(error)
