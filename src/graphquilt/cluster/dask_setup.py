@@ -109,8 +109,10 @@ def _own_folder(home: Home, node: Node) -> Path:
 
 
 async def _schedule(home: Home, name: str) -> None:
-    from distributed import Scheduler
+    from distributed import Scheduler, versions
 
+    # At each join Dask would compare all workers' packages, for a warning that we do not show.
+    versions.error_message = lambda *_, **__: {"warning": "", "error": ""}
     node = home.require_cluster().node(name)
     async with Scheduler(port=node.port_of(Port.SCHEDULER), **server_options(home, node)) as scheduler:
         scheduler.http_server.stop()

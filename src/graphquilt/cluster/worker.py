@@ -49,7 +49,7 @@ def serve(home: Home, node: Node, state: RoleState) -> NoReturn:
 
 def poll_seconds(workers: int) -> float:
     """A pause that is drawn at random, so that the workers of a fleet do not all ask at once."""
-    return random.uniform(0, 2 * max(POLL_SECONDS, workers / FLEET_POLLS_PER_SECOND))
+    return random.uniform(0.5, 1.5) * max(POLL_SECONDS, workers / FLEET_POLLS_PER_SECOND)
 
 
 def _leaders(home: Home) -> Iterator[str]:
