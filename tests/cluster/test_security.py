@@ -22,6 +22,7 @@ from graphquilt.home import Credentials, Home, Port
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.setup import create_reader
 from graphquilt.storage.catalog.etcd_members import Members
+from graphquilt.storage.catalog.holds import LASTING_SECONDS
 from graphquilt.storage.transport import handshakes, wire
 from graphquilt.storage.transport.handshakes import HANDSHAKE_SECONDS
 from support.services import eventually
@@ -139,8 +140,10 @@ def test_a_reader_reads_blobs_and_neither_writes_nor_deletes_them(
         assert ours.audit([ref], deep=True) == [2]
 
 
-def holds(*keys: bytes, value: bytes = b"1") -> dict:
-    puts = [{"key": b64encode(key).decode(), "value": b64encode(value).decode(), "lease": 7} for key in keys]
+def holds(*keys: bytes, value: bytes = b"1", lease: int = 7) -> dict:
+    puts = [
+        {"key": b64encode(key).decode(), "value": b64encode(value).decode(), "lease": lease} for key in keys
+    ]
     return {"compare": [], "success": [{"request_put": put} for put in puts]}
 
 
@@ -150,11 +153,58 @@ def test_readers_can_take_only_so_many_holds(cluster: LocalCluster, monkeypatch:
     url = cluster.description.node("catalog-0").url(Port.SUPERVISOR)
     with closing(Members([url], cluster.home.credentials.client_context(), patience=60)) as member:
         entrance = gateway.Gateway(member.call)
-        _, granted = entrance.forward("/v3/lease/grant", b'{"TTL": 3600, "ID": 7}')
-        requests = (json.dumps(holds(b"holds/run-%d/7" % number)).encode() for number in range(3))
-        statuses = [entrance.forward("/v3/kv/txn", request)[0] for request in requests]
-        entrance.forward("/v3/lease/revoke", b'{"ID": 7}')
-    assert (json.loads(granted)["TTL"], statuses) == ("600", [200, 200, 429])
+        granted = json.loads(entrance.forward("/v3/lease/grant", b'{"TTL": 3600}')[1])
+        lease, proof = int(granted["ID"]), granted["proof"]
+        requests = (holds(b"holds/run-%d/%d" % (number, lease), lease=lease) for number in range(3))
+        statuses = [
+            entrance.forward("/v3/kv/txn", json.dumps(each).encode(), proof=proof)[0] for each in requests
+        ]
+        member.call("lease/revoke", {"ID": lease})
+    assert (granted["TTL"], statuses) == ("600", [200, 200, 429])
+
+
+def test_a_reader_can_do_nothing_with_anothers_lease(cluster: LocalCluster) -> None:
+    """A key under it would look like a lapsed hold, whose lease the leader ends."""
+    url = cluster.description.node("catalog-0").url(Port.SUPERVISOR)
+    with closing(Members([url], cluster.home.credentials.client_context(), patience=60)) as member:
+        entrance = gateway.Gateway(member.call)
+        ours, theirs = (json.loads(entrance.forward("/v3/lease/grant", b'{"TTL": 60}')[1]) for _ in range(2))
+        lease = int(theirs["ID"])
+
+        def statuses(proof: str) -> list[int]:
+            uses = {
+                "kv/txn": holds(b"lasting/another/1/%d" % lease, lease=lease),
+                "lease/keepalive": {"ID": lease},
+                "lease/revoke": {"ID": lease, "proof": proof},
+            }
+            return [
+                entrance.forward(f"/v3/{key}", json.dumps(uses[key]).encode(), proof=proof)[0] for key in uses
+            ]
+
+        assert statuses("") == statuses(ours["proof"]) == [403] * 3
+        assert statuses(theirs["proof"]) == [200] * 3
+        assert entrance.forward("/v3/lease/grant", b'{"TTL": 60, "ID": %d}' % lease)[0] == 403
+
+
+def test_leases_without_a_hold_cannot_pile_up(cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(gateway, "MAX_BARE_LEASES", 5)
+    url = cluster.description.node("catalog-0").url(Port.CATALOG)
+    with closing(Members([url], cluster.home.credentials.client_context(), patience=60)) as etcd:
+        entrance = gateway.Gateway(etcd.call)
+
+        def grant() -> int:
+            return int(
+                json.loads(entrance.forward("/v3/lease/grant", b'{"TTL": %d}' % LASTING_SECONDS)[1])["ID"]
+            )
+
+        held = grant()
+        with closing(cluster.home.catalog()) as catalog:  # As through another gateway.
+            assert catalog.commit(expect={}, put={"test/held": b"1"}, lease=held)
+        bare = [grant() for _ in range(20)]
+        living = {int(each["ID"]) for each in etcd.call("lease/leases", {})["leases"]} & {held, *bare}
+        for lease in living:
+            etcd.call("lease/revoke", {"ID": lease})
+    assert living == {held, *bare[-5:]}
 
 
 def test_a_key_that_is_not_text_does_not_stop_a_scan(cluster: LocalCluster) -> None:

@@ -23,7 +23,7 @@ import uvloop
 
 from graphquilt.cluster import processes
 from graphquilt.home.credentials import Credentials, Rank
-from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER
+from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER, PROOF_HEADER
 from graphquilt.storage.catalog.poster import IDLE_SECONDS, LATER, LATER_ALERT
 from graphquilt.storage.transport import handshakes, wire
 
@@ -50,7 +50,8 @@ class Request(NamedTuple):
     is_from_node: bool
     members: str
     alike: str
-    """These two are the headers of a client of the catalog."""
+    proof: str
+    """These three are the headers of a client of the catalog."""
 
 
 class Reply(NamedTuple):
@@ -193,8 +194,8 @@ class _Line:
             await self._decrypt()
         body = bytes(self._text[: int(length)])
         del self._text[: int(length)]
-        members, alike = (headers.get(name.lower(), "") for name in (MEMBERS_HEADER, ALIKE_HEADER))
-        return Request(method, path, body, self.is_from_node, members, alike)
+        ours = (headers.get(name.lower(), "") for name in (MEMBERS_HEADER, ALIKE_HEADER, PROOF_HEADER))
+        return Request(method, path, body, self.is_from_node, *ours)
 
     async def send(self, reply: Reply) -> None:
         head = (

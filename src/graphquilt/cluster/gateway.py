@@ -4,17 +4,21 @@ Readers never reach etcd itself, because etcd's permissions do not look inside a
 their requests is parsed strictly and then written out again, so etcd sees nothing that we did not understand.
 What readers can add to etcd is limited in size, number and rate, to far below its quota.
 
-Any reader can see the IDs of all leases. So only whoever was granted one is told the *proof* that ends it.
+Any reader can see the IDs of all leases. So only whoever was granted one is told the *proof* that each
+use of it needs.
 """
 
 import hmac
 import json
+import math
 import re
 import secrets
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import Annotated, Final, Literal, Self
 
@@ -26,6 +30,7 @@ from graphquilt.settings import Frozen
 from graphquilt.storage.catalog.etcd import key_span
 from graphquilt.storage.catalog.etcd_members import UNKNOWN, Json, LeaseEndedError, Members
 from graphquilt.storage.catalog.holds import LASTING, LASTING_SECONDS, LIVE
+from graphquilt.upgrade.older_readers import OlderReaders
 from graphquilt.upgrade.own_etcd import MOVED
 
 LAST_READER_LEASE: Final = 2**46
@@ -36,6 +41,9 @@ _LARGEST_PAGE: Final = 5000
 _WRITES_PER_SECOND: Final = 500
 """The limit on leases granted or renewed and holds taken. Requests beyond it wait their turn."""
 MAX_HOLDS: Final = 50_000
+_COUNT_SECONDS: Final = 1.0
+MAX_BARE_LEASES: Final = 10_000
+"""For each gateway, those without a hold. So a reader has 20 s to put its hold, however many others ask."""
 
 _SPACE: Final = "[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 _HOLD_KEY: Final = re.compile(f"(?:{LIVE}{_SPACE}|{LASTING}{_SPACE}/[0-9]{{1,19}})/([0-9]+)".encode())
@@ -82,7 +90,6 @@ def _allowed_seconds(asked: int) -> int:
 
 class _Grant(Frozen):
     TTL: Annotated[int, Field(ge=1), AfterValidator(_allowed_seconds)]
-    ID: _Lease = Field(default_factory=lambda: 1 + secrets.randbelow(LAST_READER_LEASE))
 
 
 class _Renewal(Frozen):
@@ -141,23 +148,39 @@ class Gateway:
     other's proofs.
     """
 
-    def __init__(self, answer: Callable[[str, Json], Json], prefix: str = "", *, secret: bytes = b"") -> None:
+    def __init__(
+        self,
+        answer: Callable[[str, Json], Json],
+        prefix: str = "",
+        *,
+        secret: bytes = b"",
+        has_older_readers: Callable[[], bool] = bool,
+    ) -> None:
+        """Older readers show a proof only to end a lease."""
         self._secret = secret or secrets.token_bytes()
         self._answer = answer
         self._prefix = prefix
+        self._has_older_readers = has_older_readers
         self._turn = threading.Lock()
+        self._holds: dict[str, tuple[float, int]] = {}
+        """By their kind, when they were counted, and their number with those that we have let in since."""
+        self._bare: OrderedDict[int, None] = OrderedDict()
+        """The leases that we have granted to readers and have not seen used, the oldest first."""
 
-    def forward(self, path: str, body: bytes, *, is_from_node: bool = False) -> tuple[int, bytes]:
+    def forward(
+        self, path: str, body: bytes, *, is_from_node: bool = False, proof: str = ""
+    ) -> tuple[int, bytes]:
         path = path.removesuffix("?bolt")  # A client of 0.5 adds this to its commits.
         if is_from_node and path not in _ALLOWED:
             return HTTPStatus.NOT_FOUND, b"no such call"
         try:
-            request = json.loads(body) if is_from_node else self._admit(path, body)
-            if is_from_node and is_hint(path, body):
-                del request["serializable"]  # A member that is cut off would say the same for ever.
-            reply = self._answer(path.removeprefix("/v3/"), request)
-            if _ALLOWED[path] is _Grant and not is_from_node:
-                reply = reply | {"proof": self._proof(request["ID"])}
+            if is_from_node:
+                request = json.loads(body)
+                if is_hint(path, body):
+                    del request["serializable"]  # A member that is cut off would say the same for ever.
+                reply = self._answer(path.removeprefix("/v3/"), request)
+            else:
+                reply = self._answer_reader(path, body, proof)
             return HTTPStatus.OK, json.dumps(reply).encode()
         except _TooManyHoldsError:
             return HTTPStatus.TOO_MANY_REQUESTS, b"too many requests: readers have too many runs open"
@@ -175,27 +198,76 @@ class Gateway:
     def _proof(self, lease: int) -> str:
         return hmac.new(self._secret, b"lease %d" % lease, "sha256").hexdigest()
 
-    def _admit(self, path: str, body: bytes) -> Json:
-        """A reader's request, once it is its turn."""
+    def _answer_reader(self, path: str, body: bytes, proof: str) -> Json:
         try:
             request = _ALLOWED[path].model_validate_json(body, extra="forbid", context=self._prefix.encode())
         except (KeyError, ValidationError):
             raise AccessDeniedError("a reader may only read, and hold a run") from None
-        if isinstance(request, _Revocation) and not hmac.compare_digest(
-            request.proof.encode(), self._proof(request.ID).encode()
-        ):
-            raise AccessDeniedError("a reader may end only its own hold")
-        if not isinstance(request, _Range):
-            with self._turn:
-                time.sleep(1 / _WRITES_PER_SECOND)
-        if isinstance(request, _Transaction):
-            key = request.success[0].request_put.key.decode().removeprefix(self._prefix)
-            place = MOVED if key.startswith(MOVED) else ""
-            span = key_span(self._prefix + place + (LIVE if key.startswith(place + LIVE) else LASTING))
-            holds = self._answer("kv/range", {**span, "count_only": True})
-            if int(holds.get("count", 0)) >= MAX_HOLDS:
-                raise _TooManyHoldsError
-        return request.model_dump(mode="json")
+        forward = partial(self._answer, path.removeprefix("/v3/"), request.model_dump(mode="json"))
+        if isinstance(request, _Range):
+            return forward()
+        with self._turn:
+            time.sleep(1 / _WRITES_PER_SECOND)
+        match request:
+            case _Grant(TTL=seconds):
+                self._end_oldest_if_bare()
+                self._bare[lease := 1 + secrets.randbelow(LAST_READER_LEASE)] = None
+                return self._answer("lease/grant", {"ID": lease, "TTL": seconds}) | {
+                    "proof": self._proof(lease)
+                }
+            case _Revocation(ID=lease):
+                self._require_proof(lease, request.proof, excuse=bool)
+                reply = forward()
+                self._bare.pop(lease, None)
+                return reply
+            case _Transaction(success=[_Operation(request_put=hold)]):
+                self._require_proof(hold.lease, proof, excuse=self._has_older_readers)
+                self._count_in(hold.key.decode().removeprefix(self._prefix))
+                if (reply := forward()).get("succeeded"):
+                    self._bare.pop(hold.lease, None)
+                return reply
+            case _Renewal(ID=lease):
+                self._require_proof(lease, proof, excuse=self._has_older_readers)
+        return forward()
+
+    def _require_proof(self, lease: int, proof: str, *, excuse: Callable[[], bool]) -> None:
+        if not (hmac.compare_digest(proof.encode(), self._proof(lease).encode()) or excuse()):
+            raise AccessDeniedError("a reader may use only its own lease")
+
+    def _end_oldest_if_bare(self) -> None:
+        """Its hold may have gone through another gateway."""
+        if len(self._bare) >= MAX_BARE_LEASES:
+            lease, _ = self._bare.popitem(last=False)
+            try:
+                with suppress(LeaseEndedError):
+                    if not self._answer("lease/timetolive", {"ID": lease, "keys": True}).get("keys"):
+                        self._answer("lease/revoke", {"ID": lease})
+            except UnavailableError:
+                self._bare[lease] = None
+                raise
+
+    def _count_in(self, key: str) -> None:
+        """Counting takes etcd the longer the more holds there are, so it is not done for each."""
+        place = MOVED if key.startswith(MOVED) else ""
+        kind = place + (LIVE if key.startswith(place + LIVE) else LASTING)
+        now = time.monotonic()
+        counted_at, holds = self._holds.get(kind, (-math.inf, 0))
+        if now - counted_at > _COUNT_SECONDS:
+            self._holds[kind] = now, holds  # The other threads need not count too.
+            reply = self._answer("kv/range", {**key_span(self._prefix + kind), "count_only": True})
+            counted_at, holds = now, int(reply.get("count", 0))
+        self._holds[kind] = counted_at, holds + 1
+        if holds >= MAX_HOLDS:
+            raise _TooManyHoldsError
+
+
+def gateway_to(home: Home, answer: Callable[[str, Json], Json]) -> Gateway:
+    return Gateway(
+        answer,
+        home.require_cluster().key_prefix,
+        secret=home.credentials.ca_key.read_bytes(),
+        has_older_readers=OlderReaders(home.clients.catalog()).are_admitted,
+    )
 
 
 def for_external_etcd(home: Home) -> Gateway:
@@ -208,6 +280,6 @@ def for_external_etcd(home: Home) -> Gateway:
             return members.read(request)
         if route == "lease/keepalive":
             return {"result": {"TTL": int(members.renew(request["ID"], key=key_span(prefix)["key"]))}}
-        return members.call(route, request, repeatable=False)
+        return members.call(route, request, repeatable=route == "lease/timetolive")
 
-    return Gateway(answer, prefix, secret=home.credentials.ca_key.read_bytes())
+    return gateway_to(home, answer)

@@ -18,7 +18,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from graphquilt.cluster import forks, processes
 from graphquilt.cluster.endpoint import Endpoint, Reply, Request
-from graphquilt.cluster.gateway import HINT_SECONDS, Gateway, for_external_etcd, is_hint
+from graphquilt.cluster.gateway import HINT_SECONDS, Gateway, for_external_etcd, gateway_to, is_hint
 from graphquilt.cluster.handicaps import LossMeter
 from graphquilt.cluster.membership.member import Member
 from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness, want_of_a_fourth
@@ -97,10 +97,7 @@ class Supervisor:
         self._member_urls = {each.url(Port.SUPERVISOR) for each in home.require_cluster().having("catalog")}
         self._gateway: Gateway | None = None
         if node in home.require_cluster().gateways:
-            secret = home.credentials.ca_key.read_bytes()
-            self._gateway = (
-                Gateway(self._member.answer, secret=secret) if self._member else for_external_etcd(home)
-            )
+            self._gateway = gateway_to(home, self._member.answer) if self._member else for_external_etcd(home)
         self._roles = {
             role: self._member
             if role == "catalog" and self._member
@@ -230,7 +227,7 @@ class Supervisor:
                     HTTPStatus.SERVICE_UNAVAILABLE,
                     b"no leader: your cluster.toml lists too few catalog members, so update it or graphquilt",
                 )
-            return self._gateway.forward(path, body, is_from_node=is_from_node)
+            return self._gateway.forward(path, body, is_from_node=is_from_node, proof=request.proof)
         if not is_from_node:
             return HTTPStatus.FORBIDDEN, b"this needs a node's certificate"
         if addressee != self._node.name:

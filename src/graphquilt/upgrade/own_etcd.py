@@ -36,6 +36,7 @@ class OwnEtcdCatalog(EtcdCatalog):
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, *, prefix: str, **options: Any) -> None:
         super().__init__(endpoints, tls, prefix=prefix, **options)
         self._new = EtcdCatalog(endpoints, tls, prefix=prefix + MOVED, **options)
+        self._new._proofs = self._proofs
         self._is_known_to_have_moved = False
 
     def get(self, key: str) -> Entry | None:

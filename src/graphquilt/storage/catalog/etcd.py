@@ -56,8 +56,8 @@ class EtcdCatalog:
         self._prefix = prefix
         self._bolt: int | None = None if confirms else ABSENT
         """Its revision as far as we know. In a gateway, a wrong guess would hold up others' commits."""
-        self._proofs: dict[int, Json] = {}
-        """What a gateway asks of a reader that would end each of its leases."""
+        self._proofs: dict[int | None, str] = {}
+        """What a gateway asks of a reader that would use each of its leases."""
 
     def get(self, key: str) -> Entry | None:
         return self._entries(self._read({"key": self._key(key)})).get(key)
@@ -101,7 +101,7 @@ class EtcdCatalog:
         try:
             if not self._confirms and (lasting := [key for key in put if key.startswith(_LASTING)]):
                 return self._transact_for_good(request, lasting[0])
-            return self._transact(request)
+            return self._transact(request, self._proofs.get(lease, ""))
         except LeaseEndedError:
             return None
 
@@ -119,15 +119,16 @@ class EtcdCatalog:
         # This is safe to repeat, because a lease that nobody heard about holds no keys and soon expires.
         reply = self._members.call("lease/grant", {"TTL": seconds})
         if "proof" in reply:
-            self._proofs[int(reply["ID"])] = {"proof": reply["proof"]}
+            self._proofs[int(reply["ID"])] = reply["proof"]
         return int(reply["ID"])
 
     def renew(self, lease: int) -> bool:
-        return self._members.renew(lease, key=self._key(FORMING))
+        return self._members.renew(lease, key=self._key(FORMING), proof=self._proofs.get(lease, ""))
 
     def revoke(self, lease: int) -> None:
+        proof = {"proof": self._proofs[lease]} if lease in self._proofs else {}
         with suppress(LeaseEndedError):
-            self._members.call("lease/revoke", {"ID": lease} | self._proofs.get(lease, {}))
+            self._members.call("lease/revoke", {"ID": lease} | proof)
 
     def close(self) -> None:
         self._members.close()
@@ -153,11 +154,13 @@ class EtcdCatalog:
             raise OutcomeUnknownError("one member of the catalog confirmed a commit that the others lack")
         return revision
 
-    def _transact(self, request: Json) -> int | None:
+    def _transact(self, request: Json, proof: str = "") -> int | None:
         bolt = self._bolt = self._bolt_once_formed() if self._bolt is None else self._bolt
         while True:
             compare = [*request["compare"], *self._comparisons({FORMING: bolt})]
-            reply = self._members.call("kv/txn", request | {"compare": compare}, repeatable=False)
+            reply = self._members.call(
+                "kv/txn", request | {"compare": compare}, repeatable=False, proof=proof
+            )
             revision = int(reply["header"]["revision"])
             if reply.get("succeeded"):
                 return revision

@@ -32,6 +32,8 @@ MEMBERS_HEADER: Final = "Graphquilt-Members"
 """The gateways that the client's cluster.toml names, with spaces between them."""
 ALIKE_HEADER: Final = "Graphquilt-Alike"
 """How many gateways the client needs to answer alike. One that needs only one asks for no quorum."""
+PROOF_HEADER: Final = "Graphquilt-Proof"
+"""By this a reader shows that it was granted the lease which its request names."""
 UNCHECKED: Final = {"serializable": True, "limit": 0}
 """These ask for what a member has now. A gateway takes the first alone for a hint, which may be older."""
 _FIRST_TIMEOUT: Final = 2.0
@@ -134,7 +136,7 @@ class Members:
         self._polled: dict[str, tuple[float, Json]] = {}
         """By request, a quorum's answer and until when it may be repeated."""
 
-    def call(self, route: str, request: Json, *, repeatable: bool = True) -> Json:
+    def call(self, route: str, request: Json, *, repeatable: bool = True, proof: str = "") -> Json:
         """The answer of one member."""
         tries = _Tries(time.monotonic(), self._patience, self._timeout)
         while True:
@@ -142,7 +144,7 @@ class Members:
             is_busy = False
             for member in self._order:
                 try:
-                    return self._post(f"{member}/v3/{route}", request, timeout)
+                    return self._post(f"{member}/v3/{route}", request, timeout, proof)
                 except (_NotAppliedError, _NoAnswerError) as error:
                     failure = error
                 is_busy |= isinstance(failure, _BusyError)
@@ -198,7 +200,7 @@ class Members:
         self._polled[name] = now + _CONFIRMED_SECONDS, (reply := self.read(request))
         return reply
 
-    def renew(self, lease: int, *, key: str) -> bool:
+    def renew(self, lease: int, *, key: str, proof: str = "") -> bool:
         """Whether the lease lives. Of those that agree, one at least passes this on to the real leader.
 
         A single member proves that it is not left behind by reading `key`, which takes a quorum.
@@ -206,7 +208,7 @@ class Members:
 
         def renew_at(member: str, timeout: float) -> bool:
             try:
-                reply = self._post(f"{member}/v3/lease/keepalive", {"ID": lease}, timeout)
+                reply = self._post(f"{member}/v3/lease/keepalive", {"ID": lease}, timeout, proof)
             except LeaseEndedError:
                 reply = {"result": {}}
             if self._needed == 1:
@@ -312,9 +314,10 @@ class Members:
     def _waiting(self, failure: Exception | None) -> str:
         return f"waiting for a majority of the catalog's {len(self._order)} member(s): {failure}"
 
-    def _post(self, url: str, request: Json, timeout: float) -> Json:
+    def _post(self, url: str, request: Json, timeout: float, proof: str = "") -> Json:
+        headers = [f"{PROOF_HEADER}: {proof}"] if proof else []
         try:
-            status, content = self._poster.post(url, json.dumps(request).encode(), timeout)
+            status, content = self._poster.post(url, json.dumps(request).encode(), timeout, *headers)
             reply: Json = json.loads(content) if status == HTTPStatus.OK else {"error": content.decode()}
         except LaterError as error:
             raise _BusyError(error) from error

@@ -101,27 +101,28 @@ class Poster:
 
     def __init__(self, tls: ssl.SSLContext, headers: Mapping[str, str] | None = None) -> None:
         self._tls = tls
-        self._headers = "".join(f"{name}: {value}\r\n" for name, value in (headers or {}).items())
+        self._headers = [f"{name}: {value}" for name, value in (headers or {}).items()]
         self._idle: defaultdict[str, deque[tuple[_Connection, float]]] = defaultdict(deque)
         self._is_closed = False
 
-    def post(self, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+    def post(self, url: str, body: bytes, timeout: float, *headers: str) -> tuple[int, bytes]:
         """The reply's status and content. Every failure is an `OSError`."""
-        return self._send("POST", url, body, timeout)
+        return self._send("POST", url, body, timeout, *headers)
 
     def get(self, url: str, timeout: float) -> tuple[int, bytes]:
         return self._send("GET", url, b"", timeout)
 
-    def _send(self, method: str, url: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+    def _send(self, method: str, url: str, body: bytes, timeout: float, *headers: str) -> tuple[int, bytes]:
         target = urlsplit(url)
         login, _, address = target.netloc.rpartition("@")
-        head = f"{method} {target.path} HTTP/1.1\r\nHost: {address}\r\nContent-Length: {len(body)}\r\n"
+        head = [f"{method} {target.path} HTTP/1.1", f"Host: {address}", f"Content-Length: {len(body)}"]
         if login:
-            head += f"Authorization: Basic {b64encode(unquote_to_bytes(login)).decode()}\r\n"
+            head.append(f"Authorization: Basic {b64encode(unquote_to_bytes(login)).decode()}")
+        request = "\r\n".join([*head, *self._headers, *headers, "\r\n"]).encode() + body
         idle = self._take_idle(address, _FRESH_SECONDS if url.endswith("/txn") else IDLE_SECONDS)
         connection = idle or self._connect(target, min(timeout, _CONNECT_SECONDS))
         try:
-            status, content = connection.exchange(f"{head}{self._headers}\r\n".encode() + body, timeout)
+            status, content = connection.exchange(request, timeout)
         except (OSError, http.client.HTTPException) as error:
             connection.plain.close()
             self._take_idle(address, 0)  # If its machine has started again, each would fail in turn.
