@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import pycurl
 
+from graphquilt import forks
 from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.wire import Keys
@@ -161,10 +162,12 @@ class Links:
     def advance(self, seconds: float) -> int:
         """Wait this long at most for something to do, do it, and return how many bytes have moved."""
         due = self._multi.timeout()
-        for descriptor, _ in self._poll.poll(1000 * seconds if due < 0 else min(1000 * seconds, due)):
-            if descriptor in self._watched:
-                self._multi.socket_action(descriptor, 0)
-        self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
+        ready = self._poll.poll(1000 * seconds if due < 0 else min(1000 * seconds, due))
+        with forks.held_off():
+            for descriptor, _ in ready:
+                if descriptor in self._watched:
+                    self._multi.socket_action(descriptor, 0)
+            self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
         moved = sum(
             transfer.catch_up()
             for transfer in self._running.values()
@@ -188,14 +191,16 @@ class Links:
 
     def drop(self, transfer: Transfer) -> None:
         """If the transfer has not ended, this closes its connection."""
-        self._multi.remove_handle(transfer.curl)
+        with forks.held_off():
+            self._multi.remove_handle(transfer.curl)
         for callback in (pycurl.READFUNCTION, pycurl.SEEKFUNCTION, pycurl.WRITEFUNCTION):
             transfer.curl.setopt(callback, None)  # Or the spare handle would keep a blob in memory.
         del self._running[transfer.curl]
         self._spare.append(transfer.curl)
 
     def close(self) -> None:
-        self._multi.close()
+        with forks.held_off():
+            self._multi.close()
 
     def _new_handle(self) -> pycurl.Curl:
         curl = pycurl.Curl()

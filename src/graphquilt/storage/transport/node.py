@@ -4,6 +4,7 @@ A few processes share the listening socket, with a thread for each connection. R
 four system calls, and the threads of one process would spend longer on passing the GIL at each of them.
 """
 
+import _thread
 import os
 import socket
 import ssl
@@ -79,7 +80,8 @@ def serve(
             if handshakes.has_hung_up(connection):
                 connection.close()
             else:
-                threading.Thread(target=handle, args=[connection], daemon=True).start()
+                # `Thread.start` would wait for ever for a thread that finds no memory.
+                _thread.start_new_thread(handle, (connection,))
         except (OSError, RuntimeError):
             time.sleep(0.1)  # Out of descriptors or threads, until some connection ends.
 
