@@ -22,6 +22,7 @@ from typing import Final, NamedTuple, NoReturn
 import uvloop
 
 from graphquilt.cluster import processes
+from graphquilt.cluster.reports import REPORT_PATH
 from graphquilt.home.credentials import Credentials, Rank
 from graphquilt.storage.catalog.etcd_members import ALIKE_HEADER, MEMBERS_HEADER, PROOF_HEADER
 from graphquilt.storage.catalog.poster import IDLE_SECONDS, LATER, LATER_ALERT
@@ -112,7 +113,7 @@ class _Crowd:
 
     def lane(self, request: Request) -> _Lane:
         """So an etcd that hangs holds up no report, and commits hold up no read."""
-        return self._lanes[request.path if request.path in (_READ, _COMMIT, "/metrics") else request.method]
+        return self._lanes[request.path if request.path in (_READ, _COMMIT, REPORT_PATH) else request.method]
 
     async def read(self, request: Request, work: Callable[[Request], Awaitable[Reply]]) -> Reply:
         """One read answers all who came before it began, so sharing makes nothing stale."""

@@ -194,7 +194,8 @@ def _serve(
         blobs = home.blobs(here=workplace.name, catalog_identity=catalog_identity, multiplexer=way_in)
     with suppress(OSError):
         log_folder.mkdir(parents=True, exist_ok=True)
-    executor: Executor = Executor(pipeline, blobs, Permits(home), log_folder, memory, workplace.name)
+    permits = Permits(home, None if workplace.invitation else workplace.name)
+    executor: Executor = Executor(pipeline, blobs, permits, log_folder, memory, workplace.name)
     line.send_bytes(f"{os.getpid()} {pipeline.CODE_VERSION}".encode())
     while True:
         serve_then_release_heap(line, executor.answer)

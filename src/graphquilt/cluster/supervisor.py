@@ -8,6 +8,7 @@ import os
 import signal
 import threading
 from contextlib import suppress
+from functools import cached_property
 from http import HTTPStatus
 from importlib.metadata import version
 from pathlib import Path
@@ -25,12 +26,14 @@ from graphquilt.cluster.membership.witnesses import MARK_PATH, Witness, want_of_
 from graphquilt.cluster.reports import REPORT_PATH, THIS_PROCESS, NodeReport
 from graphquilt.cluster.restore_steps import RESTORE_PATH, RestoreSteps
 from graphquilt.cluster.role_process import RoleProcess
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.home import Home, Node, Port, Role
 from graphquilt.home.credentials import Rank
 from graphquilt.home.description import quorum_of
 from graphquilt.paths import close_to_others
 from graphquilt.storage.blobs.notice import Notice
+from graphquilt.storage.catalog import Catalog, value_of
+from graphquilt.storage.catalog.etcd_members import KEY_PATH
 from graphquilt.storage.catalog.ownership import Stamp
 from graphquilt.storage.catalog.versions import FORMAT
 from graphquilt.storage.transport import wire
@@ -205,6 +208,11 @@ class Supervisor:
             return Reply(HTTPStatus.OK, self.report().model_dump_json().encode())
         if request.path == "/metrics":
             return Reply(HTTPStatus.OK, generate_latest(self), CONTENT_TYPE_PLAIN_0_0_4)
+        if request.path.startswith(KEY_PATH) and request.is_from_node:
+            try:
+                return Reply(HTTPStatus.OK, value_of(self._catalog, request.path.removeprefix(KEY_PATH)))
+            except UnavailableError as error:
+                return Reply(HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode())
         return Reply(HTTPStatus.NOT_FOUND, b"no such page")
 
     def _answer_post(self, request: Request) -> tuple[int, bytes]:
@@ -242,6 +250,10 @@ class Supervisor:
             return HTTPStatus.SERVICE_UNAVAILABLE, str(error).encode()
         except ValueError as error:
             return HTTPStatus.BAD_REQUEST, str(error).encode()
+
+    @cached_property
+    def _catalog(self) -> Catalog:
+        return self._home.clients.catalog()
 
     def _own_epochs(self) -> list[str]:
         owner = self._stamp.owner()

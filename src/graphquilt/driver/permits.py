@@ -7,17 +7,23 @@ the list before its receipt is written. A task that trains a partition reads the
 
 import itertools
 from collections.abc import Collection
+from contextlib import suppress
 from functools import cached_property
+from http import HTTPStatus
 from typing import Final
 
 from graphquilt.driver.election import DeposedError, OrderedKey
-from graphquilt.home import Home
+from graphquilt.errors import UnavailableError
+from graphquilt.home import Home, Port
 from graphquilt.runs.ledger import UNSAVED, Ledger
 from graphquilt.settings import Frozen
 from graphquilt.storage.bucket import Bucket
 from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.catalog.etcd_members import KEY_PATH
+from graphquilt.storage.catalog.poster import NotSentError, Poster
 
 _FOLDER: Final = "unsaved"
+_SUPERVISOR_SECONDS: Final = 30
 
 
 class _Unsaved(Frozen):
@@ -31,8 +37,10 @@ class Permits:
     or on a shared file system, so there the list is a file, of which the one with the last name counts.
     """
 
-    def __init__(self, home: Home) -> None:
+    def __init__(self, home: Home, node: str | None = None) -> None:
+        """The tasks of a cluster's `node` share their reads through its supervisor."""
         self._home = home
+        self._supervisor = home.cluster.node(node).url(Port.SUPERVISOR) if home.cluster and node else None
         self._files: Bucket | None = None if home.cluster else home.storage.files()
         self._key = OrderedKey(UNSAVED)
         self._numbers = itertools.count()
@@ -61,6 +69,9 @@ class Permits:
             self._files.delete(stale)
 
     def _read(self) -> bytes | None:
+        if self._supervisor:
+            with suppress(NotSentError):  # If it is paused or out of reach, the tasks still have the catalog.
+                return self._read_through(self._supervisor)
         if self._files is None:
             entry = self._catalog.get(UNSAVED)
             return entry.value if entry else None
@@ -68,6 +79,23 @@ class Permits:
             if (value := self._files.get(f"{_FOLDER}/{max(names)}")) is not None:
                 return bytes(value)
         return None
+
+    def _read_through(self, supervisor: str) -> bytes:
+        try:
+            status, content = self._poster.get(f"{supervisor}{KEY_PATH}{UNSAVED}", _SUPERVISOR_SECONDS)
+        except NotSentError:
+            raise
+        except OSError as error:
+            raise UnavailableError(
+                f"waiting for this node's supervisor to read the permits: {error}"
+            ) from error
+        if status != HTTPStatus.OK:
+            raise UnavailableError(content.decode())
+        return content
+
+    @cached_property
+    def _poster(self) -> Poster:
+        return Poster(self._home.credentials.client_context())
 
     @cached_property
     def _catalog(self) -> Catalog:

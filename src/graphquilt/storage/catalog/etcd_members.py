@@ -34,6 +34,8 @@ ALIKE_HEADER: Final = "Graphquilt-Alike"
 """How many gateways the client needs to answer alike. One that needs only one asks for no quorum."""
 PROOF_HEADER: Final = "Graphquilt-Proof"
 """By this a reader shows that it was granted the lease which its request names."""
+KEY_PATH: Final = "/keys/"
+"""Under this, any supervisor gives its node's processes a key's value, which it reads from a quorum."""
 UNCHECKED: Final = {"serializable": True, "limit": 0}
 """These ask for what a member has now. A gateway takes the first alone for a hint, which may be older."""
 _FIRST_TIMEOUT: Final = 2.0
