@@ -2,6 +2,7 @@
 
 import signal
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -141,4 +142,19 @@ def test_a_paused_store_is_late_though_other_tasks_keep_getting_answers(sound_fl
             eventually(lambda: read_back(busy, refs) and reading.done())
         finally:
             sound_fleet.nodes[0].resume()
+    assert reading.result()
+
+
+def test_it_is_heard_from_while_it_pings_silent_stores(sound_fleet: Stores, monkeypatch) -> None:
+    """A large fleet stretches the timeouts, and so the time that a ping may take."""
+    refs = put_some(sound_fleet.client(timing=PATIENT))
+    blobs = sound_fleet.client(timing=Timing(30, FOREVER, FOREVER))
+    monkeypatch.setattr(multiplexed, "_SILENT_SECONDS", 6)
+    for node in sound_fleet.nodes:
+        node.pause()
+    with ThreadPoolExecutor(1) as thread:
+        reading = thread.submit(read_back, blobs, refs)
+        time.sleep(12)  # The pings begin after 3 s, and are given 15.
+        for node in sound_fleet.nodes:
+            node.resume()
     assert reading.result()

@@ -19,7 +19,7 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import NamedTuple, Protocol, Self
@@ -215,11 +215,16 @@ class StoreConnections:
                 pass
         return [call.node for call in calls if not call.succeeded]
 
-    def quiet(self, nodes: Collection[str], links: Links | None = None) -> set[str]:
+    def quiet(self, nodes: Collection[str]) -> set[str]:
         """Those that refuse a ping, or take far longer than half of the pinged nodes did.
 
         As many others are pinged too. So nobody is quiet if it is we who are slow, far away or cut off.
         """
+        *_, found = self.question(nodes)
+        return found
+
+    def question(self, nodes: Collection[str], links: Links | None = None) -> Generator[set[str]]:
+        """`quiet`, a moment at a time. It yields nobody until the last. Whoever lends `links` polls them."""
         nodes = self.urls.keys() & nodes
         others = list(self.urls.keys() - nodes - self.suspects())
         controls = random.sample(others, min(len(others), len(nodes), _MOST_CONTROLS))
@@ -236,7 +241,8 @@ class StoreConnections:
                     limit, is_judged = self.timing.quiet + _QUIET_RATIO * (time.monotonic() - began), True
                 if all(call.succeeded or call.error for call in calls):
                     break
-        return {call.node for call in asked if is_judged and not call.succeeded}
+                yield set()
+        yield {call.node for call in asked if is_judged and not call.succeeded}
 
     def borrow(self) -> Links:
         if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
@@ -377,7 +383,7 @@ class RequestGroup:
     ) -> None:
         """A probe blames no node, and borrows no connections, which a task would then have to make again.
 
-        If it is given another group's `links`, that one's transfers go on meanwhile.
+        If it is given another group's `links`, that one does the waiting.
         """
         self.pings = pings
         """Whether to find out if the nodes that hold it up are quiet."""
@@ -399,11 +405,14 @@ class RequestGroup:
         self._progressed_at = 0.0
         self._moved_since = 0
         self._pinged_at = 0.0
+        self._questioning: Generator[set[str]] | None = None
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
+        if self._questioning:
+            self._questioning.close()
         for transfer in self._active.values():
             self._links.drop(transfer)
         if self._is_probe:
@@ -444,7 +453,7 @@ class RequestGroup:
             self._note_progress()
         # Timeouts are judged by the time before the poll, so no node is blamed for our own slowness.
         now = time.monotonic()
-        self._moved_since += self._links.advance(_TICK_SECONDS)
+        self._moved_since += self._links.advance(_TICK_SECONDS if self._has_borrowed else 0)
         quiet = self._find_quiet(now) if self.pings else ()
         changed = [call for call, transfer in self._active.items() if transfer.ended]
         if changed or self._moved_since > (0 if self.counts_a_trickle else self.least_progress):
@@ -468,15 +477,22 @@ class RequestGroup:
         return changed
 
     def _find_quiet(self, now: float) -> Collection[str]:
-        since = now - self._stores.timing.quiet
-        if max(self._progressed_at, self._pinged_at) > since or any(
-            each.ended for each in self._active.values()
-        ):
-            return ()
-        nodes = {call.node for call, each in self._active.items() if each.heard_at < since and not call.late}
-        quiet = self._stores.quiet(nodes, self._links) if 0 < len(nodes) <= _MOST_QUESTIONED else ()
-        self._pinged_at = time.monotonic()
-        return quiet
+        """It never waits: in a large fleet the pings may take many seconds, and we may serve many tasks."""
+        if not self._questioning:
+            since = now - self._stores.timing.quiet
+            has_news = any(each.ended for each in self._active.values())
+            if has_news or max(self._progressed_at, self._pinged_at) > since:
+                return ()
+            nodes = {
+                call.node for call, each in self._active.items() if each.heard_at < since and not call.late
+            }
+            self._pinged_at = time.monotonic()
+            if not 0 < len(nodes) <= _MOST_QUESTIONED:
+                return ()
+            self._questioning = self._stores.question(nodes, self._links)
+        if (quiet := next(self._questioning, None)) is None:
+            self._questioning, self._pinged_at = None, time.monotonic()
+        return quiet or ()
 
     def _note_progress(self) -> None:
         self._progressed_at = time.monotonic()
