@@ -76,10 +76,10 @@ def run(options: argparse.Namespace) -> None:
     me, workers = cluster.node(options.name), cluster.having("worker")
     data.mkdir(parents=True, exist_ok=True)
     node = subprocess.Popen([*GRAPHQUILT, "node", "--home", home.path, "--name", me.name, "--data-dir", data])
-    await_ready(home, [me])
+    await_ready(home, me)
     if me in workers and not (data / "lake-stored").exists():
-        await_ready(home, cluster.having("catalog"))
-        with ProcessPoolExecutor(1) as apart:  # This process would keep the generator's memory.
+        # This process would keep the generator's memory.
+        with ProcessPoolExecutor(1, get_context("spawn")) as apart:
             apart.submit(store_part, workers.index(me), options).result()
         (data / "lake-stored").touch()
     threading.Thread(target=sampling.sample_forever, args=[data / "samples.jsonl"], daemon=True).start()
@@ -132,8 +132,9 @@ def recipe_of(options: argparse.Namespace) -> Recipe:
     return Recipe(edges=round(options.edges_each * count), seed=SEED, hub_share=HUB_SHARE)
 
 
-def await_ready(home: Home, nodes: list[Node]) -> None:
-    while len(found := reports.ask(home, nodes)) < len(nodes) or any(it.waiting for it in found.values()):
+def await_ready(home: Home, me: Node) -> None:
+    """A ready worker has a leader, so nobody need add to the load of the members by polling them."""
+    while not (report := reports.ask(home, [me]).get(me.name)) or report.waiting:
         time.sleep(2)
 
 
