@@ -464,6 +464,8 @@ def test_two_commands_at_once_lose_no_id(shop):
         ("product", ["17", "18", "guest", "19"], "guest"),
         ("shopper", [], "empty"),
         ("product", list(range(400)), "400 of the 400 nodes"),
+        ("shopper", ["nobody", "17"], "no shopper of the run"),
+        ("product", [10**9], "no product of the run"),
     ],
 )
 def test_a_mistake_erases_nothing(shop, type, ids, complaint):

@@ -3,7 +3,7 @@
 import json
 import time
 from functools import partial
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 from typer import Argument, Option, echo
 
@@ -15,6 +15,13 @@ from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import patiently
 from graphquilt.settings import InputSettings
 
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+    from graphquilt.inputs.erased import Erased
+    from graphquilt.kernels.columns import Mask
+    from graphquilt.published.format import NodeType
+
 
 @input_flags("column", "csv_header", "csv_delimiter")
 def erase(
@@ -25,6 +32,11 @@ def erase(
     ] = None,
     status: Annotated[bool, Option("--status", help="List all that may still hold erased nodes.")] = False,
     as_json: JsonOption = False,
+    # Erases people before their first night, or after their last. Off, because a file that was misread would
+    # erase nobody, and exit 0. See journal/bugs/jp1-erase-erased-nobody.md.
+    allow_unknown: Annotated[
+        bool, Option("--allow-unknown", help="The ids that the run lacks are meant just as they stand.")
+    ] = False,
     **flags: Any,
 ) -> None:
     """Hide some nodes from all readers at once, and leave their rows out of later runs. This is for good."""
@@ -32,23 +44,28 @@ def erase(
         _print_status(Home(home.location, is_reader=True), as_json=as_json)
     elif type and ids and not (status or as_json):
         # Nobody may be passed over as a bad row.
-        _erase(home, type, ids, input_settings(home.config.input, **flags, max_bad_rows=0))
+        reading = input_settings(home.config.input, **flags, max_bad_rows=0)
+        _erase(home, type, ids, reading, allow_unknown=allow_unknown)
     else:
         raise UsageError(
             "say either `erase TYPE --ids FILE` or `erase --status`, and only the second has --json"
         )
 
 
-def _erase(home: Home, type: str, file: str, reading: InputSettings) -> None:
+def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_unknown: bool) -> None:
     from graphquilt.inputs import erased
     from graphquilt.progress import say
     from graphquilt.published.filter_rule import are_known
     from graphquilt.published.filters import given_ids, read_ids
 
-    with graphquilt.open(home.location) as run:
+    with graphquilt.open(home.location) as run, open_ledger(home) as ledger:
+        before = patiently(partial(erased.Erased.read, ledger.catalog))
         kind = run.kind(type)
         ids = read_ids(given_ids(run, file, reading, kind)._replace(may_all_be_unknown=True), say).unique()
-        known = int(are_known(run, kind, ids).sum())
+        is_known = are_known(run, kind, ids)
+        known = int(is_known.sum())
+        if known < len(ids) and not allow_unknown:
+            _require_understood(run, kind, file, ids.filter(~is_known), before, has_known=bool(known))
     limits = home.config.checks
     if known > max(limits.max_shrink * kind.nodes, limits.ignored_loss):
         raise UsageError(
@@ -57,17 +74,43 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings) -> None:
             "If it is meant, give it in parts"
         )
     with open_ledger(home) as ledger:
-        before = patiently(partial(erased.Erased.read, ledger.catalog))
         patiently(partial(erased.add, ledger.catalog, type, ids))
     require_noted_end(home)
     repeated = int(before.among(type, ids).sum())
     echo(f"erased {len(ids) - repeated:,} node(s) of type {type}, and {repeated:,} had been already")
-    if (unknown := len(ids) - repeated - known) > 0:
+    if unknown := len(ids) - known:
         echo(
             f"warning: run {run.id} lacks {unknown:,} of them. If it should not, check their spelling",
             err=True,
         )
     echo("`graphquilt erase --status` lists what may still hold them")
+
+
+def _require_understood(
+    run: "graphquilt.Run",
+    kind: "NodeType",
+    file: str,
+    unknown: "pa.Array",
+    erased: "Erased",
+    *,
+    has_known: bool,
+) -> None:
+    from graphquilt.published.filter_rule import are_known
+    from graphquilt.published.near_ids import near_id
+
+    def are_served(ids: "pa.Array") -> "Mask":
+        return are_known(run, kind, ids) & ~erased.among(kind.name, ids)
+
+    if kind.textual and (near := near_id(run, kind, unknown, are_served)):
+        doubt = (
+            f"{file} has {near.text[:80]!r}, which is no {kind.name} of the run, though {near.id[:80]!r} is. "
+            "Spell each id as the run does, one on a line, or name a table's column by --column id=NAME"
+        )
+    elif not (has_known or erased.among(kind.name, unknown).any()):
+        doubt = f"{file} has no {kind.name} of the run, and none that was erased before. Check its ids"
+    else:
+        return
+    raise UsageError(f"{doubt}. Nothing was erased. If they are meant as they stand, give --allow-unknown")
 
 
 def _print_status(home: Home, *, as_json: bool) -> None:
