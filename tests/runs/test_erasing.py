@@ -51,9 +51,9 @@ class Erasing(Team):
         self.write(f"date=2027-01-10/{self.hours}", trade(300, minutes, minutes + 60), theirs(minutes))
         self.hours += 1
 
-    def erase(self, ids=GONE, type: str = "shopper") -> str:
+    def erase(self, ids=GONE, type: str = "shopper", *flags: str) -> str:
         (file := self.folder / "ids.txt").write_text("".join(f"{id}\n" for id in ids))
-        said = command(self.home, "erase", type, "--ids", file)
+        said = command(self.home, "erase", type, "--ids", file, *flags)
         self.gone += ids
         return said
 
@@ -231,7 +231,7 @@ def test_an_erased_hub_excuses_the_shoppers_that_had_nothing_else_and_no_others(
 def test_one_whose_rows_have_expired_still_makes_a_night_forget(shop):
     shop.ask("[run]\nforget_days = 0\n")
     shop.nights("a")
-    assert "lacks 1 of them" in shop.erase(["long-gone"])
+    assert "lacks 1 of them" in shop.erase(["long-gone"], "shopper", "--allow-unknown")
     shop.nights("b")
     assert shop.run_status()["forgot"]
     shop.nights("c")

@@ -26,7 +26,7 @@ MISREAD = {
     "customer_id;asked_on\nC-0017;2027-01-05": "C-0017",
     "2027-01-05\tann lee": "ann lee",
     "C-0017 #12": "C-0017",
-    "nobody, C-0017, someone": "C-0017",
+    "nobody,C-0017, someone": "C-0017",
     "ticket 12: c-0017": "C-0017",
     "'C-0017'": "C-0017",
     '="00042"': "00042",
