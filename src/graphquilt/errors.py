@@ -9,11 +9,12 @@ GraphquiltError                 exit code 1
 ├── RefusedError                exit code 3: a partition would not align
 │   └── HeldError               the run is complete, but a check kept it from becoming current
 ├── UnavailableError            a retry may succeed
-│   └── OutcomeUnknownError     a write may or may not have happened: read it back
+│   ├── OutcomeUnknownError     a write may or may not have happened: read it back
+│   └── BlobUnreachedError      a disk that gave no answer may have the blob; also a BlobMissedError
 ├── UnreadableRecordError       a newer version wrote it
-├── BlobLostError               no sound copy was found
-│   ├── NodesLostError          of these nodes alone: the others can be read
-│   └── BlobUnreachedError      a reader could not ask every store; also an UnavailableError
+├── BlobMissedError             for those who can make the blob again, or wait for it either way
+│   └── BlobLostError           it is gone: every disk has answered, or an operator has accepted the loss
+│       └── NodesLostError      of these nodes alone: the others can be read
 └── BrokenPromiseError          a bug of ours, never retried
 """
 
@@ -112,21 +113,24 @@ class UnreadableRecordError(GraphquiltError):
         super().__init__(f"this version cannot read the record of run {run_id}: upgrade this machine")
 
 
-class BlobLostError(GraphquiltError):
-    """No storage node that answered has a sound copy of these blobs."""
+class BlobMissedError(GraphquiltError):
+    """A read found no sound copy of these blobs. Nothing may be dropped for that alone."""
 
-    def __init__(self, digests: Iterable[str], unreached: Iterable[str] = ()) -> None:
-        """`unreached` names the storage nodes that gave no answer, and so may still have a copy."""
+    digests: tuple[str, ...]
+    unreached: tuple[str, ...] = ()
+    """The storage nodes that gave no answer, and so may still have a copy."""
+
+    def _blobs(self) -> str:
+        return f"{len(self.digests)} blob(s), among them {self.digests[0]}"
+
+
+class BlobLostError(BlobMissedError):
+    def __init__(self, digests: Iterable[str]) -> None:
         self.digests = tuple(digests)
-        self.unreached = tuple(unreached)
-        super().__init__(self.digests, self.unreached)
+        super().__init__(self.digests)
 
     def __str__(self) -> str:
-        blobs = f"{len(self.digests)} blob(s), among them {self.digests[0]}"
-        if not self.unreached:
-            return f"no sound copy of {blobs}"
-        nodes = f"{len(self.unreached)} storage node(s), among them {self.unreached[0]}"
-        return f"cannot reach a sound copy of {blobs}: no answer came from {nodes}"
+        return f"no sound copy of {self._blobs()}"
 
 
 class NodesLostError(BlobLostError):
@@ -146,8 +150,16 @@ class NodesLostError(BlobLostError):
         )
 
 
-class BlobUnreachedError(BlobLostError, UnavailableError):
-    """A reader cannot make a blob again. All that it needs to know is that a retry may succeed."""
+class BlobUnreachedError(BlobMissedError, UnavailableError):
+    """No handler of a loss catches this."""
+
+    def __init__(self, digests: Iterable[str], unreached: Iterable[str]) -> None:
+        self.digests, self.unreached = tuple(digests), tuple(unreached)
+        super().__init__(self.digests, self.unreached)
+
+    def __str__(self) -> str:
+        nodes = f"{len(self.unreached)} storage node(s), among them {self.unreached[0]}"
+        return f"cannot reach a sound copy of {self._blobs()}: no answer came from {nodes}"
 
 
 class BrokenPromiseError(GraphquiltError):

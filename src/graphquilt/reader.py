@@ -94,7 +94,7 @@ def _naming_lost_nodes(method: Lookup) -> Lookup:
         try:
             return method(run, type, ids, *rest, **options)
         except BlobLostError as error:
-            if error.unreached or not (lost := run._lost_among(type, ids, error.digests)):
+            if not (lost := run._lost_among(type, ids, error.digests)):
                 raise
             raise NodesLostError(error.digests, run.id, type, lost) from None
 
@@ -119,8 +119,8 @@ class Run(Analyses):
         self._shared: dict[tuple[str, str | None], Shared] = {}
         try:
             self._read(self._pin.record, night=None)
-        except BlobLostError as error:
-            if run_id is not None or error.unreached or not self._pin.record.step:
+        except BlobLostError:
+            if run_id is not None or not self._pin.record.step:
                 raise
             log.warning("reading run %s without its steps, which are lost", self._pin.record.night)
             self._pin.record = self._pin.ledger.run(self._pin.record.night)

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from graphquilt.cli.graphs import _describe
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobUnreachedError
 from graphquilt.storage.object_stores import locate
 
 
@@ -64,5 +64,5 @@ def test_a_graph_that_is_lost_is_named_among_the_others(tmp_path):
 
 
 def test_a_graph_whose_stores_are_down_is_not_called_lost():
-    stored = Mock(**{"files.side_effect": BlobLostError(["digest"], unreached=["store-1"])})
+    stored = Mock(**{"files.side_effect": BlobUnreachedError(["digest"], unreached=["store-1"])})
     assert "no answer came" in (line := _describe(stored, "store://a")) and "lost" not in line

@@ -58,9 +58,9 @@ class MemoryBlobs(Blobs):
     def examine(self, refs, *, deep=True, quick=False, without=()):
         return [Copies(sound, corrupt=0) for sound in self.audit(refs, deep=deep, quick=quick)]
 
-    def on_no_disk(self, refs, *, overdue):
+    def gone(self, refs, *, overdue):
         """As if the store failed to read them, which may pass."""
-        return super().on_no_disk(refs, overdue=overdue) if overdue or not self.nodes else []
+        return super().gone(refs, overdue=overdue) if overdue or not self.nodes else []
 
     def repair(self, refs, *, deep, without=(), patient=True):
         if deep:

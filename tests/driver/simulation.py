@@ -14,7 +14,7 @@ from graphquilt.driver.health import Health
 from graphquilt.driver.recorder import End
 from graphquilt.driver.requests import Outcome, TaskFailure, TaskRequest, TaskSuccess, read_step_index
 from graphquilt.driver.schedule import Schedule
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobMissedError
 from graphquilt.runs.records import Receipt, TaskId
 from graphquilt.storage.blobs import BlobRef
 from tests.driver.fakes import COST, Agenda, FakeEngine, FakeLoop, MemoryBlobs, Start, toy_fleet, toy_run
@@ -132,7 +132,7 @@ class Simulation:
                 own=request.own,
             )
             return TaskSuccess(result=self.plan[request.task.step].work(task), cost=COST)
-        except BlobLostError as error:
+        except BlobMissedError as error:
             return TaskFailure(kind="lost", message=str(error), digests=error.digests)
 
     # The faults.

@@ -7,7 +7,7 @@ import pytest
 from graphquilt.driver.guest import LEFT_OUT_SECONDS, WithoutDeadLink
 from graphquilt.driver.requests import TaskFailure
 from graphquilt.engines import Machine, Report
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobUnreachedError
 
 
 class Scene:
@@ -20,7 +20,7 @@ class Scene:
     def miss(self, machine: str, store: str) -> None:
         heard: list[Report] = []
         self._engine.submit([], heard.append)
-        failure = TaskFailure.of(BlobLostError(["digest"], unreached=[store]))
+        failure = TaskFailure.of(BlobUnreachedError(["digest"], unreached=[store]))
         report = Report(0, "answered", machine, failure.model_dump_json())
         self._inner.submit.call_args.args[1](report)
         assert heard == [report]

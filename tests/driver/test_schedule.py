@@ -273,7 +273,7 @@ def test_a_saved_partition_that_is_on_no_disk_is_not_waited_for():
     bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     bench.lost = {ref("train")}
-    bench.blobs.on_no_disk = bench.blobs.surely_lost
+    bench.blobs.gone = bench.blobs.surely_lost
     bench.fail(bench.latest("z"), "lost", ref("train"))
     bench.wait(5)
     assert bench.started()[:3] == ["train/0", "z/0", "train/0"]

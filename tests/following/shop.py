@@ -3,17 +3,22 @@
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
 
 import graphquilt
+from graphquilt.following.jobs import follow
+from graphquilt.home import Home
 from graphquilt.published.scan import vectors_of
+from graphquilt.runs.windows import Input
 
 MIDNIGHT = pd.Timestamp("2027-01-10", tz="UTC")
 MARKETS, SHOPPERS, PRODUCTS = 8, 1600, 400
@@ -89,6 +94,29 @@ class Shop:
 
     def wait_for(self, expected: Counter | None = None) -> None:
         eventually(lambda: self.degrees() == (expected or self.expected()))
+
+    def follow_until_level(self, expected: Counter | None = None) -> None:
+        """In this process, which is quicker."""
+
+        def is_level() -> bool:
+            if following.done():
+                following.result()
+            with suppress(graphquilt.GraphquiltError):
+                return self.degrees() == (expected or self.expected())
+            return False
+
+        with self.followed_here() as following:
+            eventually(is_level)
+
+    @contextmanager
+    def followed_here(self, say: Callable[[str], None] = print) -> Iterator[Future]:
+        home, stop = Home(self.home), threading.Event()
+        source = Input(str(self.lake), home.config.input)
+        with ThreadPoolExecutor(1) as pool:
+            try:
+                yield pool.submit(follow, source, home, 0.1, self.folder / "state", stop, say)
+            finally:
+                stop.set()
 
     @contextmanager
     def followed(self, *words: object, **environment: str) -> Iterator["Followed"]:

@@ -18,7 +18,7 @@ import psutil
 import pytest
 
 from graphquilt.driver import caller
-from graphquilt.errors import BlobLostError, UnavailableError, UsageError
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError, UsageError
 from graphquilt.home import Home, guest
 from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
@@ -478,7 +478,7 @@ def test_the_driver_reaches_stores_through_another_if_its_own_links_are_dead(fle
         return begin(links, node._replace(url="https://127.0.0.1:1"), request, None)
 
     def can_read():
-        with suppress(BlobLostError):
+        with suppress(BlobUnreachedError):
             return reads_back(fleet.driver, refs)
 
     monkeypatch.setattr(Links, "begin", begin_unless_dead)

@@ -17,7 +17,6 @@ from tests.cluster.test_failover import coordinators, ledger  # noqa: F401
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach  # noqa: F401
 from tests.known_bugs.expected import open_bug, where_it_shows
 from tests.pipeline.test_gate import FRAME_SPOILS, sound  # noqa: F401
-from tests.runs.test_borrowing import lent  # noqa: F401
 from tests.runs.test_dates import night
 from tests.storage.test_refusals_and_slow_links import CONTENT, DOWNLOADS, server  # noqa: F401
 
@@ -49,15 +48,6 @@ def test_a_run_waits_for_an_older_one_that_is_still_taking_its_snapshot(nights, 
     due = ours.next_run(own)
     with where_it_shows():
         assert due is None
-
-
-@open_bug("au10")
-def test_verify_fails_if_a_part_of_the_cache_is_gone(nights, lent):
-    assert nights.command("verify").exit_code == 0
-    nights.blobs.delete([lent])
-    verified = nights.command("verify")
-    with where_it_shows():
-        assert verified.exit_code
 
 
 @open_bug("au11")

@@ -1,6 +1,7 @@
 """Retention never takes a blob that a run has borrowed from an earlier one."""
 
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -109,8 +110,17 @@ def test_a_refreshs_lost_manifest_keeps_what_came_before_it_and_not_what_came_af
     assert is_there(nights, shared) and not is_there(nights, copy)
 
 
-def test_verify_tells_of_a_part_of_the_cache_that_is_gone(nights, lent):
+def test_verify_only_notes_a_cache_that_is_not_there_as_in_a_backup(nights, lent):
     assert "cache" not in nights.command("verify").stdout
-    nights.blobs.delete([lent])
+    nights.blobs.delete([lent, nights.ledger.run("lender").cache])
     verified = nights.command("verify")
-    assert verified.exit_code == 0 and "part of the cache of run lender is gone" in verified.stdout
+    assert verified.exit_code == 0 and "run lender has no cache any more" in verified.stdout
+
+
+def test_a_freed_cache_is_given_up_only_if_a_task_misses_it(nights, lent):
+    index = nights.ledger.run("lender").cache
+    run = submit(nights, "borrower")
+    run = run.changed(spec=run.spec.model_copy(update={"cache": Mock(index=index)}))
+    nights.blobs.delete([index])
+    assert caches.plan_without_lost_cache(run, nights.blobs, {lent.digest}) is None
+    assert caches.plan_without_lost_cache(run, nights.blobs, {index.digest}).spec.cache is None

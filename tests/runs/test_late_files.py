@@ -3,9 +3,13 @@
 import signal
 
 import pytest
+from typer.testing import CliRunner
 
 import graphquilt
+from graphquilt.cli import app
+from graphquilt.errors import BlobUnreachedError
 from graphquilt.runs import submission
+from graphquilt.runs.pipeline_loader import PIPELINE_VARIABLE
 from graphquilt.storage.object_stores import locate
 from support.shapes import communities, edge_table
 from tests.runs.calm_run import DIGEST
@@ -88,3 +92,20 @@ def test_a_compaction_in_mid_run_costs_only_a_new_snapshot(tmp_path, s3_url, mon
         assert run.id == "a" and not compactions
         with graphquilt.embed(s3_url, tmp_path / "calm", workers=1) as calm:
             assert (run.vectors("node", range(400)) == calm.vectors("node", range(400))).all()
+
+
+def test_a_repeated_command_waits_for_a_listing_that_is_away(cli, monkeypatch):
+    cli.run("2027-01-05")
+    (cli.graph / "late.csv").write_text("src,dst\n7,8\n")
+    files_of, outages = submission.files_of, [BlobUnreachedError(["listing"], ["store-1"])]
+
+    def once_away(*arguments):
+        if outages:
+            raise outages.pop()
+        return files_of(*arguments)
+
+    monkeypatch.setattr(submission, "files_of", once_away)
+    monkeypatch.setenv(PIPELINE_VARIABLE, "tests.runs.toy")
+    words = ["run", str(cli.graph), "--run-id=2027-01-05", f"--home={cli.home.location}"]
+    assert CliRunner().invoke(app, words).exit_code == 0
+    assert cli.status()["digest"] == DIGEST and not outages

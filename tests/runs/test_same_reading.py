@@ -8,7 +8,7 @@ from deltalake import write_deltalake
 
 from graphquilt import Table
 from graphquilt.driver.recorder import End
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, BlobUnreachedError
 from graphquilt.home import Config
 from graphquilt.inputs.splits import read_identities
 from graphquilt.published.format import Manifest
@@ -54,7 +54,7 @@ def manifests(nights, monkeypatch):
 
 
 def test_a_night_waits_to_learn_which_ids_are_strings(nights, manifests):
-    manifests += [BlobLostError(["manifest"], unreached=["store-1"]), True]
+    manifests += [BlobUnreachedError(["manifest"], unreached=["store-1"]), True]
     run = submit(nights, write(nights.folder / "a.csv", MOSTLY_INTEGERS))
     assert [row[1] for row in all_rows(nights.blobs, run.spec.snapshot)[:2]] == ["gift", "0"]
 

@@ -9,11 +9,12 @@ from typer.testing import CliRunner
 
 import graphquilt
 from graphquilt.cli import app
-from graphquilt.errors import GraphquiltError, RefusedError, UnknownRunError
+from graphquilt.errors import GraphquiltError, RefusedError, UnknownRunError, UsageError
 from graphquilt.home import Home
 from graphquilt.pin import connected
+from graphquilt.runs.step_audits import Damage, StepAudits
 from graphquilt.runs.stepping import StepWriter
-from graphquilt.runs.steps import Steps, is_whole
+from graphquilt.runs.steps import Steps
 from tests.conftest import S3_READER_KEY
 from tests.export.test_changed_since import check_changes
 from tests.export.test_smaller import orders
@@ -200,7 +201,7 @@ def test_a_backup_has_the_steps(tmp_path):
     assert first in command(home, "verify")
 
 
-def test_a_lost_overlay_is_reported_stops_no_reader_or_backup_and_is_made_again(tmp_path):
+def test_a_lost_overlay_is_reported_stops_no_reader_and_is_made_again(tmp_path):
     night(home := tmp_path / "home", 1)
     first, _ = step(home, product=[1, 9999])
     rows = current_rows(home)
@@ -208,13 +209,14 @@ def test_a_lost_overlay_is_reported_stops_no_reader_or_backup_and_is_made_again(
     assert current(home) == "day-1"
     with pytest.raises(GraphquiltError, match="not sound"):
         command(home, "verify")
-    command(home, "backup", tmp_path / "backup")
+    with pytest.raises(UsageError, match="lacks 1 blob"):
+        command(home, "backup", tmp_path / "backup")
     with connected(Home(home)) as (ledger, blobs):
         tip = Steps(ledger).tip()
-        assert not is_whole(blobs, tip.step)
+        assert StepAudits(blobs, bytes_read=0).damage(tip.step) is Damage.LAST
         Steps(ledger).drop(tip)
-    command(home, "verify")
     assert step(home, product=[1, 9999])[0] == first
+    command(home, "verify")
     assert current_rows(home) == rows
 
 

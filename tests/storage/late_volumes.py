@@ -58,7 +58,7 @@ def main(path: Path) -> None:
     cluster.start(*stores)
     cluster.wait_until_ready(*stores)
     with closing(cluster.home.blobs()) as blobs:
-        eventually(lambda: blobs.on_no_disk([ref], overdue=False) == [ref])
+        eventually(lambda: blobs.gone([ref], overdue=False) == [ref])
         assert blobs.surely_lost([ref], overdue=True) == [], "disks that never had it prove nothing"
         blobs.put_sections("run", [b"the new disks take this"])
 

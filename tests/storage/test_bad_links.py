@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, BlobUnreachedError
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.formats import seal_sections
@@ -75,7 +75,7 @@ def test_a_link_that_refuses_connections_is_relayed_too(
     refs = put_some(stores.client(), count=40)
 
     def can_read() -> bool:
-        with suppress(BlobLostError):
+        with suppress(BlobUnreachedError):
             return read_back(blobs, refs)
         return False
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.runs import copies
 from graphquilt.storage.blobs import BlobRef, disk
 from graphquilt.storage.blobs.folder import FolderBlobs
@@ -142,11 +142,11 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     for node in stores.holders(ref):
         afflict(node, ["open"], raising(error))
     blobs = stores.client()
-    with pytest.raises(BlobLostError) as caught:
+    with pytest.raises(BlobUnreachedError if error == "EMFILE" else BlobLostError) as caught:
         read_back(blobs, [ref])
     assert len(caught.value.unreached) == (2 if error == "EMFILE" else 0)
-    assert blobs.on_no_disk([ref], overdue=False) == blobs.surely_lost([ref], overdue=True) == []
-    assert blobs.on_no_disk([ref], overdue=True) == ([ref] if error == "EIO" else [])
+    assert blobs.gone([ref], overdue=False) == blobs.surely_lost([ref], overdue=True) == []
+    assert blobs.gone([ref], overdue=True) == ([ref] if error == "EIO" else [])
 
 
 def test_a_blob_is_on_no_disk_only_if_every_store_says_so(stores: Stores) -> None:
@@ -155,11 +155,11 @@ def test_a_blob_is_on_no_disk_only_if_every_store_says_so(stores: Stores) -> Non
     rotten, away = stores.holders(ref)
     flip_byte(rotten.file(ref), 100)
     away.pause()
-    assert blobs.surely_lost([ref], overdue=True) == blobs.on_no_disk([ref], overdue=True) == []
+    assert blobs.surely_lost([ref], overdue=True) == blobs.gone([ref], overdue=True) == []
     away.file(ref).unlink()
     away.resume()
     assert stores.client().surely_lost([ref], overdue=True) == []
-    assert stores.client().on_no_disk([ref], overdue=False) == [ref]
+    assert stores.client().gone([ref], overdue=False) == [ref]
 
 
 def test_a_deep_audit_reads_the_disk_and_not_the_cache(tmp_path: Path) -> None:
@@ -225,7 +225,7 @@ def test_a_volume_that_goes_away_under_its_store_has_lost_nothing(stores: Stores
             shutil.rmtree(node.folder / ref.space if fate == "is emptied" else node.folder)
     blobs.sweep("other")  # Any write stamps the bare mount point.
     assert blobs.examine([ref]) == [(0, 0)]
-    assert blobs.on_no_disk([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
+    assert blobs.gone([ref], overdue=True) == ([ref] if fate == "is emptied" else [])
     assert blobs.surely_lost([ref], overdue=True) == []
 
     for node in holders:

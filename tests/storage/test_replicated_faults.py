@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import RequestGroup, Timing
@@ -77,7 +77,7 @@ def test_a_reader_can_tell_copies_that_are_out_of_reach_from_copies_that_are_gon
     holders = stores.holders(ref)
     for node in holders:
         node.kill()
-    with pytest.raises(BlobLostError, match="no answer came from 2 storage node"):
+    with pytest.raises(BlobUnreachedError, match="no answer came from 2 storage node"):
         read_back(stores.client(), [ref])
     for node in holders:
         node.restart()
@@ -91,7 +91,7 @@ def test_a_blob_is_lost_only_if_someone_is_there_to_say_so(stores: Stores) -> No
     (ref,) = put_some(blobs, count=1)
     for node in stores.holders(ref):
         node.kill()
-    with pytest.raises(BlobLostError):
+    with pytest.raises(BlobUnreachedError):
         read_back(blobs, [ref])
     for node in stores.nodes:
         node.kill()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobUnreachedError
 from graphquilt.runs import copies
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef
 from graphquilt.storage.transport.connections import Timing
@@ -78,7 +78,7 @@ def test_nobody_waits_for_a_silent_store_that_has_the_last_sound_copy_of_the_cac
     rotten, silent = stores.holders(ref)
     rotten.file(ref).write_bytes(b"?" * ref.size)
     silent.pause()
-    with pytest.raises(BlobLostError):
+    with pytest.raises(BlobUnreachedError):
         blobs.read_sections([(ref, 0)])
 
 
@@ -94,7 +94,7 @@ def test_nobody_waits_for_scratch_whose_two_holders_are_silent_while_most_stores
     gone = {ref for ref in refs if stores.holders(ref) == holders}
     for node in holders:
         node.pause()
-    with pytest.raises(BlobLostError):
+    with pytest.raises(BlobUnreachedError):
         blobs.read_sections([(refs[0], 0)])
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(copies, "SHORT_PING_SECONDS", 10)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 from typer import Argument, Option, echo
 
 from graphquilt.cli.options import HomeOption, OptionalHome, open_ledger
-from graphquilt.errors import BadInputError, BlobLostError, UsageError
+from graphquilt.errors import BadInputError, BlobMissedError, UsageError
 from graphquilt.home import Home
 from graphquilt.runs.noted_end import require_noted_end
 from graphquilt.runs.patience import until_answered
@@ -137,7 +137,7 @@ def _describe(stored: "StoredGraphs", url: str) -> str:
         files = stored.files(url)
     except BadInputError as incomplete:
         return str(incomplete)
-    except BlobLostError as error:
+    except BlobMissedError as error:
         return f"{url}: {error}" if error.unreached else f"{url} is lost: store it again, or remove it"
     return f"{url}: {len(files):,} files, {sum(file.size for file, _ in files) / 1e6:,.1f} MB"
 

@@ -13,7 +13,7 @@ from itertools import accumulate, chain, pairwise
 from typing import Any
 
 from graphquilt.dataflow.tasks import Result, Step, Task
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobMissedError
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.formats import SPARE
 
@@ -66,7 +66,7 @@ def left_for(task: Task, output: str) -> Any:
 def spare_for(task: Task, output: str) -> BlobRef | None:
     """Like `left_for`, for an output that the last run may not have had. Its one copy may be gone."""
     assert task.spec.cache is not None
-    with suppress(BlobLostError):
+    with suppress(BlobMissedError):
         if task.index < len(contents(task.blobs, task.spec.cache.index).get(output, ())):
             return find(task.blobs, task.spec.cache.index, output, task.index)
     return None

@@ -20,8 +20,9 @@ from graphquilt.runs.copies import in_need_of_repair, short_of_copies
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE
+from graphquilt.storage.formats import SPARE
 from graphquilt.storage.grouping import grouped
+from graphquilt.storage.kinds import can_be_remade
 
 if TYPE_CHECKING:
     from graphquilt.published.export.tasks import ExportTask, Written
@@ -82,7 +83,7 @@ def repair(
 
 
 def _is_cheap(ref: BlobRef, is_cached: Callable[[BlobRef], bool]) -> bool:
-    return ref.space.endswith((SCRATCH, FOR_NEXT_RUN)) or is_cached(ref)
+    return can_be_remade(ref.space) or is_cached(ref)
 
 
 def _rounds(refs: list[BlobRef], is_cached: Callable[[BlobRef], bool]) -> Iterator[list[BlobRef]]:

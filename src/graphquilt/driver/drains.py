@@ -17,7 +17,7 @@ from graphquilt.engines import LEAVING, Machine
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.notice import UNHEARD_SECONDS
-from graphquilt.storage.formats import copies_wanted
+from graphquilt.storage.kinds import copies_wanted
 
 log = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Final
 
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobMissedError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.formats import CHECKPOINT, SCRATCH
 
@@ -24,7 +24,7 @@ class Parking:
 
     def park(self, refs: Sequence[BlobRef]) -> None:
         def park_one(ref: BlobRef) -> None:
-            with suppress(BlobLostError):
+            with suppress(BlobMissedError):
                 self._blobs.put(Sealed(self._in_home(ref), self._blobs.read_whole(ref).data))
                 self._parked.add(ref)
 
@@ -35,11 +35,8 @@ class Parking:
         """Raises `UnavailableError` while no worker can take them."""
 
         def put_one_back(ref: BlobRef) -> None:
-            try:
+            with suppress(BlobLostError):
                 self._blobs.put(Sealed(ref, self._blobs.read_whole(self._in_home(ref)).data))
-            except BlobLostError as error:
-                if error.unreached:
-                    raise UnavailableError(f"waiting for the home: {error}") from error
             self._parked.discard(ref)
 
         with self._putting_back, ThreadPoolExecutor(_AT_ONCE) as pool:

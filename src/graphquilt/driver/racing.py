@@ -15,7 +15,8 @@ from graphquilt.driver.requests import TaskSuccess
 from graphquilt.driver.speeds import Timing
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry
-from graphquilt.storage.formats import STASHED, copies_wanted
+from graphquilt.storage.formats import STASHED
+from graphquilt.storage.kinds import copies_wanted
 
 RACE_RATIO: Final = 2.0
 RACE_QUANTILE: Final = 0.9

@@ -177,7 +177,7 @@ class Recovery:
         early = sorted(awaited - overdue)
 
         def prove() -> list[BlobRef]:
-            return blobs.on_no_disk(late, overdue=True) + blobs.on_no_disk(early, overdue=False)
+            return blobs.gone(late, overdue=True) + blobs.gone(early, overdue=False)
 
         def on_proved(lost: list[BlobRef]) -> None:
             self._is_proving_loss = False

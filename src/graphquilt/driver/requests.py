@@ -18,6 +18,7 @@ from graphquilt.engines import Report
 from graphquilt.errors import (
     BadInputError,
     BlobLostError,
+    BlobMissedError,
     BrokenPromiseError,
     GraphquiltError,
     UnavailableError,
@@ -118,7 +119,7 @@ class TaskFailure(Frozen):
 
     @classmethod
     def of(cls, error: Exception) -> "TaskFailure":
-        if isinstance(error, BlobLostError):
+        if isinstance(error, BlobMissedError):
             return cls(kind="lost", message=str(error), digests=error.digests, unreached=error.unreached)
         kinds = (kind for kind in ERRORS if isinstance(error, ERRORS[kind]))
         return cls(kind=next(kinds, "crash"), message=describe(error))
@@ -188,7 +189,7 @@ def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | N
     wanted = [(page, contents.outputs.index(name)) for name in outputs for page in pages]
     try:
         sections = blobs.read_sections(wanted)
-    except BlobLostError as error:  # The driver knows only the first page, and writes them all again.
+    except BlobMissedError as error:  # The driver knows only the first page, and writes them all again.
         raise BlobLostError([step_index.digest]) from error
     columns = [
         [value for section in sections[at : at + len(pages)] for value in from_json(zlib.decompress(section))]

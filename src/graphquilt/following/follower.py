@@ -6,7 +6,7 @@ again for itself, and then looks for what is still new.
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import ExitStack, closing
 from dataclasses import replace
 from pathlib import Path
@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
+from graphquilt.errors import BadInputError
 from graphquilt.following.batch import Batch, Facts
 from graphquilt.following.copies import Earlier, NightRows, Reading
 from graphquilt.following.night import Night
@@ -34,12 +34,12 @@ from graphquilt.published.export import stamps
 from graphquilt.published.format import NodeType
 from graphquilt.published.overlay import Touched
 from graphquilt.runs import forgetting
-from graphquilt.runs.copies import out_of_reach
 from graphquilt.runs.exporting.outputs import Output, Outputs
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Step
+from graphquilt.runs.step_audits import Damage, StepAudits
 from graphquilt.runs.stepping import StepWriter
-from graphquilt.runs.steps import Steps, Tip, blobs_up_to, facts_of, is_whole, up_to
+from graphquilt.runs.steps import Steps, Tip, facts_of, up_to
 from graphquilt.runs.windows import Input
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog.holds import Hold
@@ -47,7 +47,7 @@ from graphquilt.storage.catalog.holds import Hold
 _RECORD = np.dtype([*KEYED, *PLACED, *spring.NODE])
 ROWS_OF_A_STEP = 400_000
 """At most. That bounds the memory of a step."""
-_ANSWER_SECONDS: Final = 5
+_BYTES_OF_AN_AUDIT: Final = 256 << 20
 _SECONDS_FOR_OLD_FILES: Final = 5
 """In each round, so that a large compaction does not hold up the fresh rows."""
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
@@ -86,6 +86,7 @@ class Follower:
         """Only one that `is_following` passes over a bad file. Its tables lie in the `folder`."""
         self._ledger, self._blobs, self._say, self._is_following = ledger, blobs, say, is_following
         self._steps = Steps(ledger)
+        self._audits = StepAudits(blobs, bytes_read=_BYTES_OF_AN_AUDIT if is_following else math.inf)
         self._stack = ExitStack()
         self._hold: Hold | None = None
         self._writer = self._stack.enter_context(closing(StepWriter(ledger, blobs, followed=is_following)))
@@ -161,30 +162,20 @@ class Follower:
         for seen in facts.files:
             self.arrivals.note(seen)
 
-    def drop_if_lost(self, tip: Tip, missed: BlobLostError | None = None) -> bool:
-        """Its rows are then taken from the input again. A read may have `missed` some blobs."""
-        named = blobs_up_to(self._blobs, tip.step) if tip.step and missed else []
-        suspects = [ref for ref in named if missed and ref.digest in missed.digests]
-        if missed and missed.unreached:
-            # Retention deletes the rows of a night that is left, so no silent store is likely to have them.
-            rows = [ref for ref in suspects if ref.space == tip.night.step_input_space]
-            if not out_of_reach(self._blobs, rows):
-                raise UnavailableError(str(missed))
-        elif tip.step and missed:
-            if not self._blobs.repair(suspects, deep=True):
-                return False
-        elif is_whole(self._blobs, tip.step) or self._blobs.unreachable(_ANSWER_SECONDS):
+    def drop_if_lost(self, missed: Collection[str] = ()) -> bool:
+        """The steps' rows are then taken from the input again. A read may have `missed` some digests."""
+        tip = self.next_tip()
+        if not (tip and tip.step and (damage := self._audits.damage(tip.step, missed))):
             return False
         self._say(f"part of the steps on run {tip.night.id} is lost, so they are made again")
-        space = tip.night.step_input_space
-        if all(ref.space == space for ref in suspects) and is_whole(self._blobs, tip.step, but_for=space):
-            self._to_replace = tip.fence
-        else:
+        if damage is Damage.LAST:
             self._steps.drop(tip)
+        else:
+            self._to_replace = tip.fence
         return True
 
     def next_tip(self) -> Tip | None:
-        """Steps that have lost only their rows cannot be built on. Readers keep them until we catch up."""
+        """Steps that have lost their rows cannot be built on. Readers keep them until we catch up."""
         tip = self._steps.tip()
         return tip.without_steps() if tip and tip.fence == self._to_replace else tip
 

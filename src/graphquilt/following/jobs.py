@@ -62,12 +62,12 @@ def step_once(
                 raise HeldError(_while_pinned(tip))
             try:
                 why = _unfit_for_steps(tip.night, blobs) or _needs_a_night(request, config, tip.night)
-                if not (why or follower.drop_if_lost(tip)):
+                if not (why or follower.drop_if_lost()):
                     why = _step(follower, tip, source, request.run_id)
             except (OvertakenError, UnknownRunError):
                 continue
             except (BadInputError, BlobLostError) as error:
-                if isinstance(error, BlobLostError) and follower.drop_if_lost(follower.tip, error):
+                if isinstance(error, BlobLostError) and follower.drop_if_lost(error.digests):
                     continue
                 why = str(error)
             if why:
@@ -195,7 +195,7 @@ def _follow(
             continue
         try:
             if (began := time.monotonic()) >= audit_due:
-                if follower.drop_if_lost(tip):
+                if follower.drop_if_lost():
                     raise OvertakenError
                 audit_due = began + max(_AUDIT_SECONDS, (time.monotonic() - began) / _SHARE_FOR_AUDITS)
             if why := _unfit_for_steps(tip.night, blobs):
@@ -210,5 +210,5 @@ def _follow(
         except (OvertakenError, UnknownRunError):
             due = 0
         except (BadInputError, BlobLostError) as error:
-            if not (isinstance(error, BlobLostError) and follower.drop_if_lost(follower.tip, error)):
+            if not (isinstance(error, BlobLostError) and follower.drop_if_lost(error.digests)):
                 tell(f"warning: no step for now: {error}")

@@ -189,9 +189,7 @@ class Home:
     def clients(self) -> "Clients":
         from graphquilt.home.clients import Clients
 
-        return Clients(
-            self.require_cluster(), self.credentials, self.latest_cluster, self._answering, self._is_reader
-        )
+        return Clients(self.require_cluster(), self.credentials, self.latest_cluster, self._answering)
 
     def catalog(self, *, start_over: bool = False) -> Catalog:
         """Open a connection, which the caller must close.

@@ -24,7 +24,6 @@ class Clients(NamedTuple):
     latest_cluster: Callable[[], ClusterDescription]
     answering: list[str]
     """The catalog's members that answered last. All the clients of one home share this."""
-    is_reader: bool
 
     def catalog(
         self, gateways: Sequence[Node] = (), *, believes_one: bool = False, patience: float = 10
@@ -77,7 +76,6 @@ class Clients(NamedTuple):
             here=here,
             given_up=self._given_up,
             multiplexer=multiplexer,
-            is_reader=self.is_reader,
         )
 
     def _given_up(self) -> set["BlobRef"]:

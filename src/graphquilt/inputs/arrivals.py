@@ -11,7 +11,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from typing import NamedTuple, TypeVar
 
-from graphquilt.errors import BadInputError, BlobLostError, UnavailableError
+from graphquilt.errors import BadInputError, BlobLostError
 from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
@@ -131,9 +131,7 @@ class Arrivals:
             excerpts = [splits[at].excerpts[place] for at, place in entry.excerpts]
             read = (checked_rows(each.file.reader(self._blobs), each, erased=erased) for each in excerpts)
             return list(map(digest, read)) or None
-        except (BadInputError, BlobLostError) as error:
-            if isinstance(error, BlobLostError) and error.unreached:
-                raise UnavailableError(str(error)) from error
+        except (BadInputError, BlobLostError):
             return None
 
     def note(self, seen: Seen) -> None:

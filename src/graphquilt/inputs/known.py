@@ -15,7 +15,7 @@ from typing import NamedTuple
 import xxhash
 from pydantic import TypeAdapter
 
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobLostError, BlobMissedError
 from graphquilt.inputs.conditions import columns_in, names_fields
 from graphquilt.inputs.declared_types import packed
 from graphquilt.inputs.files import Extent, InputFile, Metadata, PackedMetadata, SourceFile
@@ -83,8 +83,10 @@ def write_known(blobs: Blobs, space: str, files: Iterable[KnownFile], roster: by
     return blobs.put_sections(space, [first, roster, *rest])
 
 
-def _read(blobs: Blobs, listing: BlobRef | None) -> Iterator[KnownFile]:
-    with suppress(BlobLostError):
+def _read(
+    blobs: Blobs, listing: BlobRef | None, despite: type[BlobMissedError] = BlobLostError
+) -> Iterator[KnownFile]:
+    with suppress(despite):
         wanted = [(listing, at) for at in (0, *range(2, listing.count))] if listing else []
         for section in blobs.read_sections(wanted):
             yield from _LIST.validate_json(zlib.decompress(section))
@@ -122,7 +124,7 @@ class KnownFiles:
             if file.stamp:
                 chosen[Window.of(own)][_key(file, own)] = None
         one_of_each: Callable[[BlobRef], BlobRef] = cache(lambda ref: ref)
-        for entry in _read(blobs, listing):
+        for entry in _read(blobs, listing, despite=BlobMissedError):  # The files can be read again.
             for window, by_key in chosen.items():
                 if entry.key in by_key and entry.holds_for(window):
                     fit, best = 2 * bool(entry.copy) + (entry.window == window), by_key[entry.key]

@@ -18,6 +18,7 @@ from pydantic import TypeAdapter
 from graphquilt.errors import (
     BadInputError,
     BlobLostError,
+    BlobMissedError,
     GraphquiltError,
     OutcomeUnknownError,
     UnavailableError,
@@ -269,7 +270,7 @@ class StoredGraphs:
         refs = [ref._replace(space=space) for space in begun for ref in _CONFIRMATIONS]
         found = self._blobs.examine(refs, deep=False)
         unfound = [ref for ref, copies in zip(refs, found, strict=True) if not any(copies)]
-        absent = self._blobs.on_no_disk(unfound, overdue=False)
+        absent = self._blobs.gone(unfound, overdue=False)
         return {ref.space for ref in set(refs).difference(absent)}
 
     def confirmations(self) -> list[BlobRef]:
@@ -315,7 +316,7 @@ class StoredGraphs:
         while True:
             try:
                 return [*(entry.files for entry in entries), *_blobs_of(self._files(readable))]
-            except BlobLostError as error:
+            except BlobMissedError as error:
                 readable = [entry for entry in readable if entry.files.digest not in error.digests]
 
     def still_there(self, url: str, spaces: set[str]) -> dict[str, int] | None:

@@ -27,6 +27,7 @@ retention          what is deleted, and when; `cancelling` and `keepers` do that
 unknown            what is kept although the catalog does not know it
 closing            what users who may only read a folder are kept from
 erasing            what may still hold an erased node
+step_audits        whether the steps must be made again
 copies             whether blobs have all their copies, and what is lost
 backups            copying a home, and restoring one; `noted_end` lets a plain copy be checked
 

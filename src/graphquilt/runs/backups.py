@@ -19,13 +19,20 @@ from typing import Final, Literal, NamedTuple, Self, TypeAlias, cast
 from pydantic import ValidationError
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import AccessDeniedError, BlobLostError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.errors import (
+    AccessDeniedError,
+    BlobMissedError,
+    GraphquiltError,
+    UnavailableError,
+    UsageError,
+)
 from graphquilt.home import SETTINGS_FILE, Home
-from graphquilt.runs import sharing
+from graphquilt.runs import sharing, unknown
 from graphquilt.runs.closing import close_to_readers
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import restores
 from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.steps import Steps
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import DIRECTIONS, BlobRef, Blobs, Sealed, bucket_blobs, is_scratch
 from graphquilt.storage.blobs.disk import DAMAGED
@@ -142,7 +149,9 @@ def restore(
     with suppress(GraphquiltError):
         _read_catalog(Home(home.location, generation=earlier[-1]))
         erased_as_of = ""
-    copied = _copy_and_switch(backup, home, earlier, _never_copied, allow_missing=allow_missing)
+    copied = _copy_and_switch(
+        backup, home, earlier, _never_copied, allow_missing=allow_missing, is_sealed=not doubt
+    )
     restored = Home(home.location, generation=copied.generation)
     with generations.after_the_switch(), closing(restored.storage.new_log()) as catalog:
         restores.after_the_switch(restored, catalog)
@@ -151,10 +160,10 @@ def restore(
 
 
 def _how_far_it_goes(copy: Home, state: State) -> str:
-    current = Ledger(cast(Catalog, _Moment(state))).current()
+    current = Steps(Ledger(cast(Catalog, _Moment(state)))).current()
     run = f"Its current run is {current.id}" if current else "It has no current run"
-    if current and current.ended:
-        run += f", which ended at {_time(current.ended)}"
+    if current and (ended := current.step.made if current.step else current.ended):
+        run += f", which ended at {_time(ended)}"
     if state.changed:
         return f"{run}. Its last commit was made at {_time(state.changed)}."
     files = copy.storage.files().list(commit_log.FOLDER).values()
@@ -167,13 +176,19 @@ def _time(seconds: float) -> str:
 
 
 def _copy_and_switch(
-    source: Home, target: Home, earlier: list[str], excused: Excused, *, allow_missing: bool
+    source: Home,
+    target: Home,
+    earlier: list[str],
+    excused: Excused,
+    *,
+    allow_missing: bool,
+    is_sealed: bool = False,
 ) -> Copied:
     last = Home(target.location, generation=earlier[-1])
     for _ in range(TRIES):
         new = Home(target.location, generation=generations.new_name())
         with suppress(_OvertakenError):
-            copied = _copy(source, new, last, excused, allow_missing=allow_missing)
+            copied = _copy(source, new, last, excused, allow_missing=allow_missing, is_sealed=is_sealed)
             break
     else:
         raise GraphquiltError(
@@ -201,12 +216,14 @@ def _require_no_cluster(*homes: Home) -> None:
             raise UsageError(f"{home.location} is a cluster's: see `graphquilt cluster backup` and `restore`")
 
 
-def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow_missing: bool) -> Copied:
+def _copy(
+    source: Home, target: Home, replaced: Home, excused: Excused, *, allow_missing: bool, is_sealed: bool
+) -> Copied:
     state = _fresh_start(moment := _read_catalog(source))
     identity = state.entries[IDENTITY_KEY].value.decode()
     ledger = Ledger(cast(Catalog, _Moment(state)))
     blobs = source.storage.blobs()
-    lasting = Inventory(ledger, blobs).refs(with_caches=False)
+    lasting = _precious(ledger, blobs)
     needed = _needed(ledger, lasting, excused)
     cached = _cached(ledger, blobs).difference(map(name_of, lasting))
     files = {
@@ -224,15 +241,20 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
         copy = partial(_copy_blob, source.storage.files(), copies)
         sound = set(compress(files, pool.map(copy, files.values())))
     # A list of blobs that could not be read just then may have been copied since.
-    lasting += Inventory(ledger, copies).refs(with_caches=False)
+    lasting += _precious(ledger, copies)
     needed = _needed(ledger, lasting, excused)
-    missing = set(map(name_of, lasting)) - sound
-    if needed - sound and (not allow_missing or _was_overtaken(source, moment, needed - sound)):
+    spoilt = files.keys() - sound if is_sealed else set()  # Each was sound when the seal was put on.
+    missing = set(map(name_of, lasting)) - sound | spoilt
+    if (lacking := needed - sound | spoilt) and (
+        not allow_missing or (not is_sealed and _was_overtaken(source, moment, lacking))
+    ):
         for space in copies.spaces():
             copies.sweep(space)
         if allow_missing:
             raise _OvertakenError
-        _require_all(source, needed - sound, "has lost or damaged", excused)
+        if spoilt:
+            raise _refusal(source, lacking, "has lost or damaged")
+        _require_all(source, lacking, "has lost or damaged", excused)
     if sound - _precious_files(target.storage.files(), copies).keys():
         raise GraphquiltError(
             f"{target.storage.root} was deleted while it was being written, so it is not used"
@@ -240,21 +262,27 @@ def _copy(source: Home, target: Home, replaced: Home, excused: Excused, *, allow
     if settings := source.top().get(SETTINGS_FILE) or source.restored_settings():
         target.top().create(generations.prefix_of(target.generation) + SETTINGS_FILE, bytes(settings))
     state.entries.pop(_LACKED_KEY, None)
-    if lacked := sorted(missing - needed):
+    if lacked := sorted(missing - needed - spoilt):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
     close_to_readers(ledger, copies)
     restores.before_the_switch(state, replaced)
     log.begin_with(state)
-    current = ledger.current()
+    current = Steps(ledger).current()
     return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
+
+
+def _precious(ledger: Ledger, blobs: Blobs) -> list[BlobRef]:
+    """All that nobody can make again, also of the runs that the catalog does not know."""
+    named = Inventory(ledger, blobs).refs(with_caches=False)
+    return named + unknown.unnamed_blobs(ledger, blobs, named)
 
 
 def _cached(ledger: Ledger, blobs: Blobs) -> set[str]:
     """Only what a cache names may be left out."""
     names: set[str] = set()
     for run in ledger.runs():
-        with suppress(BlobLostError):
-            names.update(map(name_of, set(sharing.cached(blobs, run)).difference(sharing.lists_of(run))))
+        with suppress(BlobMissedError):
+            names.update(map(name_of, sharing.cached(blobs, run)))
     return names
 
 
@@ -268,7 +296,7 @@ def _done_without(blobs: Blobs, ledger: Ledger, lasting: list[BlobRef]) -> set[s
     if current is None:
         return set()
     in_use = set(map(name_of, ledger.kept(current)))
-    with suppress(BlobLostError):  # Its manifest is needed anyway.
+    with suppress(BlobMissedError):  # Its manifest is needed anyway.
         in_use.update(map(name_of, sharing.published_again(blobs, current)))
     orders = {digest: run.order for run in runs if run.order <= current.order for digest in run.spec.lost}
     return {
@@ -341,7 +369,7 @@ def _was_overtaken(source: Home, moment: State, missing: set[str]) -> bool:
     now = _read_catalog(source)
     if now.revision == moment.revision:
         return False
-    lasting = Inventory(Ledger(cast(Catalog, _Moment(now))), source.storage.blobs()).refs(with_caches=False)
+    lasting = _precious(Ledger(cast(Catalog, _Moment(now))), source.storage.blobs())
     return not missing.issubset(map(name_of, lasting))
 
 
@@ -350,13 +378,17 @@ def _require_all(source: Home, missing: Collection[str], how: str, excused: Excu
     if not missing:
         return
     ledger = Ledger(cast(Catalog, _Moment(_read_catalog(source))))
-    lasting = Inventory(ledger, source.storage.blobs()).refs(with_caches=False)
+    lasting = _precious(ledger, source.storage.blobs())
     if lost := _needed(ledger, lasting, excused).intersection(missing):
-        raise UsageError(
-            f"{source.location} {how} {len(lost):,} blob(s) that its catalog names, "
-            f"such as {min(lost)}, so nothing was copied. `--allow-missing` does without them"
-        )
+        raise _refusal(source, lost, how)
     raise _OvertakenError
+
+
+def _refusal(source: Home, lost: Collection[str], how: str) -> UsageError:
+    return UsageError(
+        f"{source.location} {how} {len(lost):,} blob(s) that its catalog names, "
+        f"such as {min(lost)}, so nothing was copied. `--allow-missing` does without them"
+    )
 
 
 class Seal(Frozen):

@@ -6,7 +6,7 @@ from typing import Final
 
 from graphquilt.dataflow import cache
 from graphquilt.dataflow.tasks import Replan, Result, RunSpec, Step
-from graphquilt.errors import BlobLostError
+from graphquilt.errors import BlobMissedError
 from graphquilt.inputs.known import known_blobs
 from graphquilt.pipeline.index.origins import cache_use
 from graphquilt.runs import sharing
@@ -26,7 +26,7 @@ def offered_to(run: RunRecord, ledger: Ledger, blobs: Blobs) -> RunSpec:
     use = None
     previous = ledger.stored(run.continues) if run.continues and run.spec.continues else None
     if previous and (index := previous.record.cache) and _suits(previous.record, run):
-        with suppress(BlobLostError):
+        with suppress(BlobMissedError):
             refs = cache.outputs(blobs, index)
             refs = [
                 ref
@@ -56,7 +56,7 @@ def _suits(previous: RunRecord, run: RunRecord) -> bool:
 
 def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:
     """Write the index of a complete run's cache. If it has borrowed one that is lost, it leaves none."""
-    with suppress(BlobLostError):
+    with suppress(BlobMissedError):
         copies = known_blobs(blobs, run.spec.snapshot.known_files)
         return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, results, copies)
     return None
@@ -66,8 +66,10 @@ def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str
     """A replan if one of the `missed` digests is of the cache, and has no sound copy within reach."""
     if run.spec.cache is None:
         return None
-    with suppress(BlobLostError):
-        suspects = [ref for ref in cache.outputs(blobs, run.spec.cache.index) if ref.digest in missed]
-        if not out_of_reach(blobs, suspects):
-            return None
+    index = run.spec.cache.index
+    suspects = [index]  # It may have been freed with the rest, once the last task had read it.
+    with suppress(BlobMissedError):
+        suspects += cache.outputs(blobs, index)
+    if not out_of_reach(blobs, [ref for ref in suspects if ref.digest in missed]):
+        return None
     return Replan(run.spec.model_copy(update={"cache": None}), "part of the cache is lost", keeps_saved=True)

@@ -14,7 +14,7 @@ from itertools import compress
 from typing import Final, NamedTuple, cast
 
 from graphquilt.dataflow.tasks import Replan
-from graphquilt.errors import BlobLostError, GraphquiltError, UsageError
+from graphquilt.errors import BlobMissedError, GraphquiltError, UsageError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
@@ -25,7 +25,8 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import Catalog, given_up
-from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, copies_wanted, fewest_copies
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, fewest_copies
+from graphquilt.storage.kinds import Maker, can_be_remade, copies_wanted, maker_of
 
 SHORT_PING_SECONDS: Final = 1.0
 LONG_PING_SECONDS: Final = 10.0
@@ -71,7 +72,7 @@ class _Watched:
     def read_sections(self, wanted: Sequence[tuple[BlobRef, int]]) -> list[memoryview]:
         try:
             return self._blobs.read_sections(wanted)
-        except BlobLostError as error:
+        except BlobMissedError as error:
             self.unread.update(error.digests)
             raise
 
@@ -93,8 +94,8 @@ def verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]
 
 def _verify(ledger: Ledger, blobs: Blobs, run: RunRecord, absent: Collection[str]) -> Verdict:
     of_steps = steps.blobs_up_to(blobs, run.step) if run.step else []
-    kept = _lasting(ledger, blobs, run) + [ref for ref in of_steps if ref.space != run.step_input_space]
-    kept = meant_for_us(blobs, run, kept)
+    kept = _lasting(ledger, blobs, run) + [ref for ref in of_steps if not can_be_remade(ref.space)]
+    kept = meant_for_us(blobs, run, kept + sharing.lists_of(run))
     snapshot = _kept_snapshot(blobs, run)
     problems = _problems(blobs, kept, absent)
     of_snapshot = _problems(blobs, snapshot, absent)
@@ -111,7 +112,7 @@ def _keeps(run: RunRecord, snapshot: Snapshot) -> bool:
 def _lasting(ledger: Ledger, blobs: Blobs, run: RunRecord, *, saved_partitions: bool = True) -> list[BlobRef]:
     """A lost manifest is among these, but what it shares with earlier runs is then unknown."""
     refs = ledger.kept(run, saved_partitions=saved_partitions)
-    with suppress(BlobLostError):
+    with suppress(BlobMissedError):
         refs += sharing.published_again(blobs, run)
     return list(dict.fromkeys(refs + _giving_axes(blobs, run.axes_from)))
 
@@ -122,7 +123,7 @@ def _giving_axes(blobs: Blobs, lent: BlobRef | None) -> list[BlobRef]:
         return []
     from graphquilt.published.format import read_outline, read_vector_tables  # `cancel` has no need of Numba.
 
-    with suppress(BlobLostError):
+    with suppress(BlobMissedError):
         if not read_outline(blobs, lent).has_axes:
             return [lent, *read_vector_tables(blobs, lent)]
     return [lent]
@@ -134,7 +135,7 @@ def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
         return []
     try:
         return snapshot_blobs(blobs, snapshot)
-    except BlobLostError:
+    except BlobMissedError:
         return [snapshot.listing]
 
 
@@ -151,11 +152,15 @@ def _verify_the_rest(
     inventory = Inventory(ledger, blobs, absent)
     named = inventory.named()
     unnamed = unknown.unnamed_blobs(ledger, blobs, named)
-    refs = sorted({*named, *unnamed}.difference(verified))
+    refs = sorted({*named, *unnamed, *inventory.holes_in_caches}.difference(verified))
     # An upload writes its confirmation after its commit, so nothing tells whether it has got through that.
     unconfirmed = unknown.unconfirmed(ledger, blobs, unnamed).union(filter(is_confirmation, refs))
-    cached = set(inventory.refs()).difference(inventory.refs(with_caches=False))
-    problems = _problems(blobs, refs, absent, inventory.all_kept, unconfirmed)
+    cached = [
+        ref for ref in refs if inventory.is_only_cached(ref) and maker_of(ref.space) is not Maker.NEXT_STEP
+    ]
+    problems = _problems(
+        blobs, refs, absent, lambda: inventory.all_kept() + inventory.holes_in_caches, unconfirmed
+    )
     notes = {digest: f" (run {run.id} did without it)" for run in ledger.runs() for digest in run.spec.lost}
     notes |= {ref.digest: " (it is only cached, and a run with --reread replaces it)" for ref in cached}
     return Verdict(refs, [text + notes.get(ref.digest, "") for ref, text in problems])
@@ -165,12 +170,9 @@ def remarks(ledger: Ledger, blobs: Blobs, absent: Collection[str] = ()) -> list[
     """What is no problem, but costs time or room."""
     found = []
     for run in ledger.runs():
-        with suppress(BlobLostError):
-            cached = [ref for ref in sharing.cached(blobs, run) if not ref.space.endswith(SPARE)]
-            if sharing.still_there(blobs, cached, absent) == cached:
-                continue
-        if (now := ledger.stored(run.id)) and now.record.cache:
-            found.append(f"part of the cache of run {run.id} is gone, so the next run reads its input again")
+        is_missing = run.cache and not sharing.still_there(blobs, [run.cache], absent)
+        if is_missing and (now := ledger.stored(run.id)) and now.record.cache:
+            found.append(f"run {run.id} has no cache any more, so the next run reads its input again")
     if unknown.is_any_preserved(ledger):
         found.append("blobs are kept for runs that the catalog does not know, until `adopt --delete-unknown`")
     return found
@@ -305,9 +307,9 @@ def found_again(blobs: Blobs, refs: list[BlobRef]) -> list[BlobRef]:
 def is_snapshot_lost(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> bool:
     """Whether one of the `missed` digests is of the run's snapshot, and is on no disk."""
     refs = [run.spec.snapshot.listing]
-    with suppress(BlobLostError):
+    with suppress(BlobMissedError):
         refs = [ref for ref in snapshot_blobs(blobs, run.spec.snapshot) if ref.digest in missed]
-    return bool(blobs.on_no_disk(refs, overdue=False))
+    return bool(blobs.gone(refs, overdue=False))
 
 
 def is_of_previous_run(run: RunRecord, ledger: Ledger, blobs: Blobs, missed: Collection[str]) -> bool:
@@ -355,9 +357,11 @@ class Inventory:
         self._blobs = blobs
         self._lists: dict[object, list[BlobRef]] = {}
         self._only_cached: set[BlobRef] = set()
+        self.holes_in_caches: list[BlobRef] = []
+        """As of the last listing: what has no copy, of the caches that are there. Nothing can repair it."""
 
     def is_only_cached(self, ref: BlobRef) -> bool:
-        """As of the last listing. A cache's copies of input files lie in the space of a snapshot."""
+        """Whether it can be made again, as of the last listing. A cache has blobs in snapshots' spaces."""
         return ref in self._only_cached
 
     def all_kept(self) -> list[BlobRef]:
@@ -374,19 +378,23 @@ class Inventory:
         refs: list[BlobRef] = []
         for inputs in Exports(self._ledger).open_inputs():
             listed = [inputs.snapshot.listing]
-            with suppress(BlobLostError):
+            with suppress(BlobMissedError):
                 listed = snapshot_blobs(self._blobs, inputs.snapshot)
             refs += {ref for ref in listed if ref.space == inputs.space}
         return refs
 
     def refs(self, *, with_caches: bool = True) -> list[BlobRef]:
-        """All the precious blobs that the catalog names. A run's driver may already know of more."""
+        """All that the catalog names, and that retention keeps. A run's driver may already know of more.
+
+        Without the caches and the steps' rows, these are the blobs that nobody can make again.
+        """
         lists: dict[object, list[BlobRef]] = {}
         refs: list[BlobRef] = []
         cached: list[BlobRef] = []
+        indexes: set[BlobRef | None] = set()
 
         def listed(name: object, read: Callable[[], list[BlobRef]]) -> list[BlobRef]:
-            with suppress(BlobLostError):
+            with suppress(BlobMissedError):
                 lists[name] = self._lists.get(name) or read()
             return lists.get(name, [])
 
@@ -404,28 +412,40 @@ class Inventory:
                 refs += listed(
                     run.spec.snapshot.listing, partial(snapshot_blobs, self._blobs, run.spec.snapshot)
                 )
+            refs += sharing.lists_of(run)
+            for ref in steps.blobs_up_to(self._blobs, *steps.Steps(self._ledger).given(run)):
+                (cached if can_be_remade(ref.space) else refs).append(ref)
             if with_caches:
                 cached += listed(run.cache, partial(sharing.cached, self._blobs, run))
-                for end in self._ledger.line(run)[0].ends:  # Like a cache, steps can be made again.
-                    cached += steps.blobs_up_to(self._blobs, end)
+                indexes.add(run.cache)
         self._lists = lists
-        if self._blobs.nodes and self._blobs.nodes != self._blobs.roster_of(""):
-            # What lies only on a worker is no more vouched for than scratch.
-            cached = [ref for ref in cached if not ref.space.endswith(SPARE)]
-        self._only_cached = {ref for ref in cached if ref.space.startswith(SPACE_PREFIX)}.difference(refs)
-        # A part of a cache that has no copy left is no loss, and must raise no alarm.
-        refs += sharing.still_there(self._blobs, cached, self._absent)
+        if with_caches:
+            refs += self._what_is_left(set(cached).difference(refs), indexes)
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)
         return list(dict.fromkeys(refs + graphs.confirmations()))
+
+    def _what_is_left(self, cached: set[BlobRef], indexes: Collection[BlobRef | None]) -> list[BlobRef]:
+        """A backup has no cache, and a night that was left has no rows of steps. Neither is a loss."""
+        if self._blobs.nodes and self._blobs.nodes != self._blobs.roster_of(""):
+            # What lies only on a worker is no more vouched for than scratch.
+            cached = {ref for ref in cached if not ref.space.endswith(SPARE)}
+        self._only_cached = {ref for ref in cached if ref.space.startswith(SPACE_PREFIX)}
+        left = sharing.still_there(self._blobs, sorted(cached, key=name_of), self._absent)
+        self.holes_in_caches = [
+            ref
+            for ref in self._only_cached.difference(left, indexes)
+            if maker_of(ref.space) not in (Maker.READER, Maker.NEXT_STEP)
+        ]
+        return left
 
 
 def awaited_blobs(ledger: Ledger, blobs: Blobs, absent: Collection[str]) -> list[BlobRef]:
     """The kept blobs that have no sound copy, and are not given up. This reads every copy."""
     inventory = Inventory(ledger, blobs, absent)
     kept = set(inventory.all_kept()) - given_up.blobs(ledger.catalog)
-    needed = [ref for ref in kept if not (ref.space.endswith(FOR_NEXT_RUN) or inventory.is_only_cached(ref))]
+    needed = [ref for ref in kept if not (can_be_remade(ref.space) or inventory.is_only_cached(ref))]
     lost = _without_a_copy(blobs, needed, absent)
     return sorted(lost and lost.intersection(inventory.all_kept()))  # Some may have been freed meanwhile.
 

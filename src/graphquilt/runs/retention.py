@@ -15,7 +15,7 @@ from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import RunSpec
-from graphquilt.errors import BlobLostError, UnavailableError, tells_of_a_full_disk
+from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError, tells_of_a_full_disk
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.runs import sharing
@@ -151,7 +151,7 @@ def free_abandoned(ledger: Ledger, blobs: Blobs) -> None:
     left = {space for space in spaces - needed - {run.space for run, _ in runs} if notes.get(space) == BEGUN}
     _empty(sweep, left - StoredGraphs(ledger.catalog, blobs).confirmed_later(left, notes))
     if tables := [space for space in ended - needed if notes.get(space) == FREED]:
-        with suppress(BlobLostError):
+        with suppress(BlobMissedError):
             sweep = _sparing(sharing.by_space(blobs, (run for run, _ in runs)), sweep)
             _empty(sweep, {space for space in spaces for table in tables if _is_within(space, table)})
 
@@ -184,7 +184,7 @@ def free_cache(ledger: Ledger, blobs: Blobs, run_id: str, fence: int) -> None:
     if (stored := ledger.stored(run_id)) and (index := stored.record.cache):
         sweep = sweeper(ledger, blobs)
         if ledger.change(stored, expect={LEADER: fence}, cache=None):
-            with suppress(BlobLostError):
+            with suppress(BlobMissedError):
                 sweep = _sparing(sharing.by_space(blobs, (run for run, _ in ledger.all_stored())), sweep)
                 handed_on = {ref.space for ref in sharing.cached(blobs, stored.record)}
                 for space in blobs.spaces():
@@ -426,7 +426,7 @@ def unknown_spaces(ledger: Ledger, blobs: Blobs) -> list[str]:
             # A cache that is gone raises nothing, and may have handed its blobs on.
             if {run.cache for run, _ in runs if run.cache} <= {run.cache for run, _ in ledger.all_stored()}:
                 break
-        except BlobLostError:  # We hold nothing, but a record changes before what it names is freed.
+        except BlobMissedError:  # We hold nothing, but a record changes before what it names is freed.
             if ledger.all_stored() == runs:
                 raise
     spaces -= sharing.as_far_as_known(blobs, doomed)[0].keys()

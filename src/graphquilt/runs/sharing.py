@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable
 from pydantic import ValidationError
 
 from graphquilt.dataflow import cache
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -42,8 +42,8 @@ def cached(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
         return []
     try:
         return cache.all_blobs(blobs, run.cache)
-    except BlobLostError:
-        if blobs.on_no_disk([run.cache], overdue=True):
+    except BlobMissedError:
+        if blobs.gone([run.cache], overdue=True):
             return [run.cache]
         raise
 
@@ -60,11 +60,12 @@ def lists_of(run: RunRecord) -> list[BlobRef]:
     """A complete run keeps these of its snapshot, from which its steps learn what it has read."""
     snapshot = run.spec.snapshot
     lists = snapshot.listing, snapshot.known_files, snapshot.erased_list
-    return list(filter(None, lists)) if run.has_vectors and snapshot.known_files else []
+    has_roster = snapshot.known_files and snapshot.known_files.count > 1  # Without one, no list was kept.
+    return list(filter(None, lists)) if run.has_vectors and has_roster else []
 
 
 def by_space(blobs: Blobs, runs: Iterable[RunRecord]) -> dict[str, list[BlobRef]]:
-    """All of them, for these runs. Raises `BlobLostError` if that cannot be known now."""
+    """All of them, for these runs. Raises `BlobMissedError` if that cannot be known now."""
     return grouped((ref.space, ref) for ref in {ref for run in runs for ref in _of_run(blobs, run)})
 
 

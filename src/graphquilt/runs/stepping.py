@@ -14,7 +14,7 @@ from functools import partial
 from typing import Final
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BlobLostError, UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.published.format import NodeType, read_outline, read_relations, read_shards
 from graphquilt.published.overlay import Overlay, Piece, Segment, Touched
 from graphquilt.runs.ledger import Ledger
@@ -85,7 +85,7 @@ class StepWriter:
         contents = blobs.put_sections(space, sections)
         if lost := blobs.secure([contents, *named]):
             self._merging.clear()
-            raise BlobLostError([ref.digest for ref in lost])
+            raise UnavailableError(f"{len(lost)} blob(s) of a new step are missing, so it is taken again")
         crash_point("before-committing-step")
 
         number, digest = before.number + 1 if before else 1, _digest(tip.record, overlay, own)

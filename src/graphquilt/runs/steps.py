@@ -10,13 +10,12 @@ sections of its own:
 3  whatever its maker recorded
 """
 
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
 from pydantic import TypeAdapter
 
-from graphquilt.errors import BlobLostError, UnknownRunError
+from graphquilt.errors import BlobMissedError, UnknownRunError
 from graphquilt.runs.ledger import CURRENT, PINNED, Ledger, line_key, named_step_key, run_key
 from graphquilt.runs.records import Line, RunRecord, Step
 from graphquilt.storage.blobs import BlobRef, Blobs
@@ -46,7 +45,8 @@ class Tip(NamedTuple):
         return self.night.at(self.step, self.line)
 
     def without_steps(self) -> "Tip":
-        return self._replace(line=self.line.model_copy(update={"last": None, "turns": self.line.turns + 1}))
+        """Readers were given them, so they can still be opened, and are kept like the rest."""
+        return self._replace(line=self.line.back_to(None))
 
 
 class Steps:
@@ -106,11 +106,22 @@ class Steps:
         night, *rest = run_id.rsplit(".", 2)
         if len(rest) < 2 or not (stored := self._ledger.stored(night)):
             return None
+        missed = None
         for end in self._ledger.line(stored.record)[0].ends:
-            for step in [end] if end.id == run_id or not blobs else up_to(blobs, end):
-                if step.id == run_id:
-                    return step
+            try:
+                steps = [end] if end.id == run_id or not blobs else up_to(blobs, end)
+            except BlobMissedError as error:  # Another line may have it.
+                missed, steps = error, []
+            if found := next((step for step in steps if step.id == run_id), None):
+                return found
+        if missed:
+            raise missed
         return None
+
+    def given(self, night: RunRecord) -> list[Step]:
+        """Each step that can be opened is one of these, or leads to one."""
+        line, _ = self._ledger.line(night)
+        return [*line.ends, *self._ledger.named_steps(night)] if line.ends or line.turns else []
 
     def append(self, tip: Tip, step: Step, *, is_named: bool) -> Tip | None:
         """Give readers the step, unless the tip has moved. It writes no key that a night's commit expects."""
@@ -164,16 +175,22 @@ def facts_of(blobs: Blobs, steps: Sequence[Step]) -> list[bytes]:
     return _read(blobs, steps, _FACTS)
 
 
-def blobs_up_to(blobs: Blobs, last: Step) -> list[BlobRef]:
-    """All that those steps name. If one's own blob is lost, what it lists is missing from these."""
-    steps, named = [last], []
-    with suppress(BlobLostError):
-        steps = up_to(blobs, last)
-        named = [ref for each in _read(blobs, steps, _NAMED) for ref in _REFS.validate_json(each)]
-    return list(dict.fromkeys([*(step.contents for step in steps), *named]))
+def blobs_up_to(blobs: Blobs, *lasts: Step) -> list[BlobRef]:
+    """All that those steps name. If one's own blob cannot be read, only what it lists is missing."""
+    known = {step.contents: step for step in lasts}
+    for is_round_only in (False, True):
+        listing = [step for step in known.values() if not is_round_only or step.number % _ROUND == 0]
+        for section in _readable(blobs, listing, _EARLIER):
+            known |= {step.contents: step for step in _STEPS.validate_json(section)}
+    named = (ref for each in _readable(blobs, known.values(), _NAMED) for ref in _REFS.validate_json(each))
+    return list(dict.fromkeys([*known, *named]))
 
 
-def is_whole(blobs: Blobs, last: Step | None, but_for: str = "") -> bool:
-    """Whether each of those has a copy, but for that space's. It reads none but the lists."""
-    refs = [ref for ref in blobs_up_to(blobs, last) if ref.space != but_for] if last else []
-    return not refs or all(blobs.audit(refs, deep=False))
+def _readable(blobs: Blobs, steps: Iterable[Step], section: int) -> list[bytes]:
+    while steps := list(steps):
+        try:
+            return _read(blobs, steps, section)
+        except BlobMissedError as error:
+            missed = set(error.digests)
+            steps = [step for step in steps if step.contents.digest not in missed]
+    return []

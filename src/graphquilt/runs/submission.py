@@ -19,6 +19,7 @@ from graphquilt.errors import (
     LOST_ADVICE,
     BadInputError,
     BlobLostError,
+    BlobMissedError,
     GraphquiltError,
     UnavailableError,
     UsageError,
@@ -42,7 +43,7 @@ from graphquilt.runs.request import Submission, amended, check_dates, check_sett
 from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import RunSettings
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import BlobRef, Blobs, Whereabouts
 from graphquilt.storage.catalog import ABSENT, polling
 from graphquilt.storage.catalog.holds import Hold
 
@@ -279,7 +280,7 @@ class Submitter:
         lender = None if request.reread or request.fresh else self._lender(str(pipeline.CODE_VERSION))
         try:
             snapshot = self._snapshot(source, space, lender.spec.snapshot.known_files if lender else None)
-        except BlobLostError:  # A borrowed copy is damaged.
+        except BlobMissedError:  # A borrowed copy is damaged.
             snapshot = self._snapshot(source, space)
         date = request.date or date_of_id(request.run_id)
         stated = date.end if date else snapshot.until
@@ -331,7 +332,7 @@ class Submitter:
             return set()
         try:
             return {kind.name for kind in Manifest.read(self._blobs, current.manifest).types if kind.textual}
-        except BlobLostError as error:
+        except BlobMissedError as error:
             self._manifest_missed = min(self._manifest_missed, now := time.monotonic())
             is_overdue = now - self._manifest_missed > _UNREADABLE_SECONDS
             if self._blobs.surely_lost([current.manifest], overdue=is_overdue):
@@ -370,7 +371,7 @@ class Submitter:
         )
         try:
             lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
-        except BlobLostError:
+        except BlobMissedError:
             lost = [snapshot.listing]
         if lost:
             raise UnavailableError(f"{len(lost)} blob(s) of the snapshot were lost, so it is taken again")
@@ -421,7 +422,7 @@ class Submitter:
         snapshot = draft.spec.snapshot
         try:
             spaces = {ref.space for ref in snapshot_blobs(self._blobs, snapshot)} - {draft.space}
-        except BlobLostError as error:
+        except BlobMissedError as error:
             raise _SnapshotLostError from error
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         if (expect := graphs.still_there(snapshot.source, spaces)) is None:
@@ -484,7 +485,7 @@ class Submitter:
                 is_suspect = record.state == "failed" and not are_readable(self._blobs, refs)
                 if not self._blobs.secure(refs, deep=is_suspect):
                     return record
-            except BlobLostError:
+            except BlobMissedError:
                 log.warning("the snapshot's listing is lost")
         # A space that was given up is never used again, since a sweep of it may still be on its way.
         space = record.next_snapshot_space if record.made_room else record.snapshot_space
@@ -496,8 +497,11 @@ class Submitter:
             update={name: getattr(snapshot, name) for name in ("listing", "known_files", "erased_list")}
         )
         refs = snapshot_blobs(self._blobs, snapshot)
-        if is_stored(snapshot.source) and not all(self._blobs.audit(refs, deep=True)):
+        found = self._blobs.locate(refs, overdue=True) if is_stored(snapshot.source) else ()
+        if Whereabouts.GONE in found:
             raise GraphquiltError(f"part of {snapshot.source} is lost: store it again, and then repeat this")
+        if Whereabouts.AWAY in found:
+            raise UnavailableError(f"waiting for the stores that have part of {snapshot.source}")
         return record.changed(spec=record.spec.model_copy(update={"snapshot": snapshot}), borrows_from=None)
 
 

@@ -20,13 +20,13 @@ from typing import Final
 
 from pydantic import Field
 
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobMissedError, UnavailableError
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs import sharing
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import PUBLISHING_STEPS, SPACE_PREFIX, RunRecord
-from graphquilt.runs.steps import blobs_up_to
+from graphquilt.runs.steps import Steps, blobs_up_to
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed
 from graphquilt.storage.catalog import ABSENT, value_of
@@ -115,7 +115,7 @@ def preserve(ledger: Ledger, blobs: Blobs) -> Preserved:
 def _has_unknown_steps(ledger: Ledger, blobs: Blobs, night: RunRecord) -> bool:
     """A step that was never committed looks the same, which costs only room."""
     stored = blobs.contents({night.overlay_space})
-    named = {ref.digest for end in ledger.line(night)[0].ends for ref in blobs_up_to(blobs, end)}
+    named = {ref.digest for ref in blobs_up_to(blobs, *Steps(ledger).given(night))}
     return any(ref.digest not in named for ref in stored)
 
 
@@ -173,7 +173,7 @@ def held_work(blobs: Blobs, spaces: Collection[str], held: Collection[str]) -> s
     try:
         for listed in blobs.contents({space for space in own if space.endswith(_OF_THE_LAST_STEP)}):
             own |= {ref.space for ref in _named_by(blobs, listed)}
-    except BlobLostError:
+    except BlobMissedError:
         return work
     return own
 
@@ -250,7 +250,7 @@ def unconfirmed(ledger: Ledger, blobs: Blobs, unnamed: Collection[BlobRef]) -> s
         start = manifest.space.rpartition("-")[0] + "-"
         try:
             named = {ref.digest for ref in _named_by(blobs, manifest)} - {manifest.digest}
-        except BlobLostError:
+        except BlobMissedError:
             named = {ref.digest for ref in found if ref.space.startswith(start)}
         if start + _COMPLETION_STEP in spaces:
             named.add(manifest.digest)

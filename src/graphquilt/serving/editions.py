@@ -112,7 +112,7 @@ class Editions:
         try:
             answers.warm(self._options.preload, searched, probes)
         except (BlobLostError, UnavailableError) as error:
-            is_for_good = isinstance(error, BlobLostError) and not error.unreached
+            is_for_good = isinstance(error, BlobLostError)
             is_new_stock = served and served.run is answers.run  # A 503 is better than what is sold out.
             if not (is_new_stock or (is_for_good and despite_losses)):
                 raise

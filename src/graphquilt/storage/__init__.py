@@ -5,4 +5,5 @@
 `catalog`: small, changing   `folder_catalog`   `bucket_catalog`   `etcd`
 
 `transport` builds on `blobs`, and that on `catalog`. The modules beside them are shared by all three.
+`kinds` says how well each blob must be kept.
 """

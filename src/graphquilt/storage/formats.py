@@ -54,15 +54,6 @@ def is_for_readers(space: str) -> bool:
     return bool(re.fullmatch(rf"run-[0-9a-f]+((-\d+)?-({steps})(-\d+)?|{OVERLAY})", space))
 
 
-def copies_wanted(space: str, usual: int) -> int:
-    """What can be made again never has more than two."""
-    if space.endswith(CHECKPOINT + CACHED):
-        return 1  # The home has the other.
-    if space.endswith((STASHED, SPARE)):
-        return 1
-    return min(usual, 2) if space.endswith((SCRATCH, FOR_NEXT_RUN)) else usual
-
-
 def fewest_copies(wanted: int) -> int:
     """So many make a blob saved. Any further ones are *extra*, and nothing waits for them."""
     return min(wanted, 2)

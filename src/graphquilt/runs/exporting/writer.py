@@ -16,9 +16,7 @@ from pydantic import ValidationError
 from graphquilt import children
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import (
-    BlobLostError,
     GraphquiltError,
-    UnavailableError,
 )
 from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import formats, stamps
@@ -142,10 +140,6 @@ class Writer:
     def _read(self, manifest: BlobRef) -> Manifest:
         try:
             return read_contents(self._blobs, manifest)
-        except BlobLostError as error:
-            if error.unreached:
-                raise UnavailableError(str(error)) from error
-            raise
         except ValidationError as error:
             raise GraphquiltError(f"this version cannot read the manifest of run {self._run.id}") from error
 

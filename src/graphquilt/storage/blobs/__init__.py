@@ -15,6 +15,7 @@ on a worker and is never synced to the disk. Every other blob is *precious*.
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from enum import Enum, auto
 from pathlib import Path
 from typing import Protocol
 
@@ -27,13 +28,23 @@ from graphquilt.storage.blobs.disk import Copies
 from graphquilt.storage.blobs.readings import Reading, Sections, TableRows, Whole
 from graphquilt.storage.catalog.ownership import Decision
 from graphquilt.storage.formats import SCRATCH, BlobRef, Bytes, Sealed, is_scratch
+from graphquilt.storage.kinds import copies_wanted
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares
 
-__all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "is_scratch"]
+__all__ = ["SCRATCH", "BlobRef", "Blobs", "Sealed", "Whereabouts", "is_scratch"]
 
 DIRECTIONS = "directions-"
 """The start of the name of every space in which a driver keeps its `Blobs.directions`."""
+
+
+class Whereabouts(Enum):
+    THERE = auto()
+    """It has a sound copy."""
+    AWAY = auto()
+    """A disk that cannot be asked now may have one. So nothing that is precious may be dropped for it."""
+    GONE = auto()
+    """Every store has answered from its listed disk, or an operator has accepted the loss."""
 
 
 class Blobs(Protocol):
@@ -41,7 +52,7 @@ class Blobs(Protocol):
 
     A put returns once the blob has all the copies that can be made, which are durable unless it is scratch.
     It raises `UnavailableError` if those are under `formats.fewest_copies`.
-    A read returns sound bytes, or raises `BlobLostError` or `UnavailableError`.
+    A read returns sound bytes. It raises `BlobLostError` for what is gone, and else `UnavailableError`.
     Reads take lists so that thousands of small parts cost one request for each node.
 
     The bodies that are given here suit a store that has no nodes.
@@ -179,7 +190,7 @@ class Blobs(Protocol):
         """The blobs that have less than a put insists on. A put passes over a zone that takes no copy."""
         counts = zip(refs, self.audit(refs, deep=False), strict=True)
         fewest = formats.fewest_copies(self.copies)
-        return [ref for ref, sound in counts if sound < formats.copies_wanted(ref.space, fewest)]
+        return [ref for ref, sound in counts if sound < copies_wanted(ref.space, fewest)]
 
     def crowded_zones(self, refs: Sequence[BlobRef], without: Collection[str] = ()) -> dict[BlobRef, str]:
         """The blobs whose copies needlessly share a zone, each with that zone."""
@@ -195,20 +206,20 @@ class Blobs(Protocol):
         """
         return [ref for ref, sound in zip(refs, self.audit(refs, deep=deep), strict=True) if not sound]
 
+    def locate(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[Whereabouts]:
+        """This reads the copies. A file that fails to read is away, until it is `overdue`."""
+        return [Whereabouts.THERE if sound else Whereabouts.GONE for sound in self.audit(refs, deep=True)]
+
+    def gone(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
+        located = zip(refs, self.locate(refs, overdue=overdue) if refs else (), strict=True)
+        return [ref for ref, where in located if where is Whereabouts.GONE]
+
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        """The blobs that have no sound copy, and that a run may do without.
+        """Those that are gone, and that a night may do without, though that changes its vectors.
 
-        Storage nodes cannot tell, since a disk that has gone may return. There an operator must give them up.
-        A home that keeps its own blobs can, but a file that fails to read counts only once it is `overdue`.
+        A disk that has been replaced may yet return. So on storage nodes an operator must give them up.
         """
-        return [ref for ref, sound in zip(refs, self.audit(refs, deep=True), strict=True) if not sound]
-
-    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        """Like `surely_lost`, but if all the storage nodes answer, it believes the disks that they have now.
-
-        An earlier disk may yet return. So this is only for what can be made again with the same bytes.
-        """
-        return self.surely_lost(refs, overdue=overdue)
+        return self.gone(refs, overdue=overdue)
 
     def disks(self) -> dict[str, str]:
         """The ID of each storage node's disk. It is empty if the node is silent or the disk unlisted."""

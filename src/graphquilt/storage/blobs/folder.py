@@ -7,7 +7,7 @@ from contextlib import closing, nullcontext
 from pathlib import Path
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UsageError
-from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch, removal
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, Whereabouts, is_scratch, removal
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk
 from graphquilt.storage.blobs.readings import Reading, Sections
 from graphquilt.storage.catalog.ownership import Decision, no_catalog
@@ -164,9 +164,13 @@ class FolderBlobs(Blobs):
     ) -> list[Copies]:
         return [found.copies for found in self._inspect(refs, deep=deep)]
 
-    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        inspected = zip(refs, self._inspect(refs, deep=True), strict=True)
-        return [ref for ref, found in inspected if found.is_hopeless(overdue=overdue)]
+    def locate(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[Whereabouts]:
+        def whereabouts(found: Condition) -> Whereabouts:
+            if found is Condition.SOUND:
+                return Whereabouts.THERE
+            return Whereabouts.GONE if found.is_hopeless(overdue=overdue) else Whereabouts.AWAY
+
+        return list(map(whereabouts, self._inspect(refs, deep=True)))
 
     def _inspect(self, refs: Sequence[BlobRef], *, deep: bool) -> list[Condition]:
         def inspect(ref: BlobRef) -> Condition:

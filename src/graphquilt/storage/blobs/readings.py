@@ -1,12 +1,12 @@
 """What a caller wants to read: sections, rows or a whole blob. A reading checks each part as it arrives."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from graphquilt.errors import BlobLostError, UsageError
+from graphquilt.errors import BlobLostError, BlobUnreachedError, UsageError
 from graphquilt.storage import formats
 from graphquilt.storage.blobs.parts import NOTHING, PartReader
 from graphquilt.storage.formats import BlobRef
@@ -32,9 +32,10 @@ class Reading(ABC):
             self.missing.discard(item)
         return True
 
-    def check_complete(self, unreached: Iterable[str] = ()) -> None:
+    def check_complete(self, unreached: Collection[str] = ()) -> None:
         if self.missing:
-            raise BlobLostError(sorted({self.refs[item].digest for item in self.missing}), unreached)
+            digests = sorted({self.refs[item].digest for item in self.missing})
+            raise BlobUnreachedError(digests, unreached) if unreached else BlobLostError(digests)
 
     @abstractmethod
     def expected_bytes(self) -> int:

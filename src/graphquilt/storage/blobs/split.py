@@ -7,8 +7,8 @@ precious blobs from *cached* copies, which lie among the scratch and are made ag
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
-from graphquilt.errors import BlobLostError, UnavailableError
-from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.errors import BlobMissedError, UnavailableError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, Whereabouts, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, Fill
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.blobs.readings import Reading
@@ -27,7 +27,7 @@ def fill_from(home: Blobs, disk: Disk) -> Fill:
         for ref in filter(lacks, refs):
             original = ref._replace(space=ref.space.removesuffix(CACHED))
             # Thousands of tasks may miss the same blob at once, and only the first is to fetch it.
-            with disk.locked(ref.digest), suppress(BlobLostError):
+            with disk.locked(ref.digest), suppress(BlobMissedError):
                 if lacks(ref):
                     disk.write(ref.space, ref.digest, [home.read_whole(original).data])
 
@@ -165,9 +165,11 @@ class SplitBlobs(Blobs):
         lost = (store.repair(share, deep=deep, without=without, patient=patient) for store, share in shares)
         return [ref for some in lost for ref in some]
 
-    def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        shares = self._shares(refs).items()
-        return [ref for store, share in shares for ref in store.surely_lost(share, overdue=overdue)]
+    def locate(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[Whereabouts]:
+        found: dict[BlobRef, Whereabouts] = {}
+        for store, share in self._shares(refs).items():
+            found.update(zip(share, store.locate(share, overdue=overdue), strict=True))
+        return [found[ref] for ref in refs]
 
     def close(self) -> None:
         self._scratch.close()
@@ -189,7 +191,7 @@ class SplitBlobs(Blobs):
                 fill(list(unfilled), deep=deep)
                 self._filled |= unfilled
                 self._scratch.read(reading)
-            except BlobLostError:
+            except BlobMissedError:
                 if not reading.missing <= precious:
                     raise
                 unfilled = {reading.refs[item] for item in reading.missing}

@@ -10,7 +10,8 @@ import numpy as np
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
-from graphquilt.storage.formats import CACHED, FOR_NEXT_RUN, SCRATCH, SPARE, STASHED, BlobRef, copies_wanted
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef
+from graphquilt.storage.kinds import Maker, copies_wanted, maker_of
 from graphquilt.storage.shares import SLOW
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
@@ -115,7 +116,7 @@ def fetch(
         # But a suspect may never answer, and what it only caches or stashes can be had in another way.
         if all(other.node in suspects for other in unsettled):
             spaces = {reading.refs[item].space for item in reading.missing}
-            if all(space.endswith((CACHED, STASHED, SPARE)) for space in spaces):
+            if all(maker_of(space) is Maker.READER for space in spaces):
                 break
             # The cache and scratch can be made again too, but at such cost that they get one more chance.
             awaited = [node for node in running if running[node]]

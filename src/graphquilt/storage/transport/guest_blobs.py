@@ -126,8 +126,6 @@ class GuestBlobs(SplitBlobs):
         try:
             [section] = self._through_own_disk.read_sections([(_REF.validate_json(directions), 0)])
         except BlobLostError as error:
-            if error.unreached:
-                raise UnavailableError(f"waiting for the home: {error}") from error
             raise UnavailableError("waiting for a driver: the one that gave this task has ended") from error
         self._use(_Directory.model_validate_json(zlib.decompress(section)))
         self._directions = directions

@@ -15,8 +15,8 @@ from contextlib import closing, suppress
 from typing import NamedTuple
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
-from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, is_scratch
+from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
+from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, Whereabouts, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.readings import Reading, Sections, Whole
 from graphquilt.storage.catalog.ownership import Decision, WrongOwnerError
@@ -26,10 +26,10 @@ from graphquilt.storage.formats import (
     OFFSET,
     SPARE,
     STASHED,
-    copies_wanted,
     fewest_copies,
 )
 from graphquilt.storage.grouping import grouped
+from graphquilt.storage.kinds import copies_wanted
 from graphquilt.storage.laggards import Wait
 from graphquilt.storage.shares import Shares
 from graphquilt.storage.transport import surplus, wire
@@ -80,7 +80,6 @@ class ReplicatedBlobs(Blobs):
         uses_relays: bool = False,
         latest: Callable[[], Topology] | None = None,
         given_up: Callable[[], Collection[BlobRef]] = set,
-        is_reader: bool = False,
         multiplexer: socket.socket | None = None,
     ) -> None:
         """`catalog_identity` is called only for writes. `here` is this machine's disk, if it is a worker.
@@ -96,7 +95,6 @@ class ReplicatedBlobs(Blobs):
         self._here = here
         self._latest = latest
         self._given_up = given_up
-        self._is_reader = is_reader
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
         """Workers write by these until they are restarted."""
@@ -177,12 +175,26 @@ class ReplicatedBlobs(Blobs):
                 reading.offer(0, whole.data[HEADER.size + 2 * OFFSET.size :])
             if reading.missing:
                 self._fetch(reading, among, on_bad_part=failed.add)
-        except BlobLostError as error:
-            if self._is_reader and error.unreached:
-                raise BlobUnreachedError(error.digests, error.unreached) from None
-            raise
+        except BlobMissedError as error:
+            # A task only tells its driver what it has missed.
+            if among or self._here or all(is_scratch(reading.refs[item].space) for item in reading.missing):
+                raise
+            self._settle(reading, error.unreached, on_bad_part=failed.add)
         finally:
             report(self._stores, failed)
+
+    def _settle(
+        self, reading: Reading, unreached: Collection[str], on_bad_part: Callable[[tuple[str, BlobRef]], None]
+    ) -> None:
+        """Tell what is gone from what is away. A store that waits for its volume answers, and has nothing."""
+        unreached = unreached or sorted(node for node, disk in self.disks().items() if not disk)
+        if not unreached:
+            self._fetch(reading, (), on_bad_part)  # A volume may have only just been mounted.
+            return
+        with suppress(UnavailableError):
+            if {reading.refs[item] for item in reading.missing}.issubset(self._given_up()):
+                unreached = ()
+        reading.check_complete(unreached)
 
     def _keeps_at_hand(self, ref: BlobRef) -> bool:
         """A worker that is no store keeps a copy of its tasks' cache. It counts for nothing."""
@@ -432,23 +444,25 @@ class ReplicatedBlobs(Blobs):
         self.reconnect()
         return super().secure(refs, deep=deep)
 
-    def _without_a_copy(self, refs: Sequence[BlobRef]) -> list[Findings]:
-        self.refresh()
-        return [blob for blob in survey(self._stores, self._ring, refs, deep=True) if not blob.sound]
+    def locate(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[Whereabouts]:
+        disks = self.disks()
+        surveyed = survey(self._stores, self._ring, refs, deep=True)
+        is_any_unfound = not all(blob.sound for blob in surveyed)
+        are_listed = is_any_unfound and all(disks.values()) and disks == self.disks()
+        given_up = functools.cache(self._given_up)
 
-    def on_no_disk(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        def is_hopeless(blob: Findings) -> bool:
+        def whereabouts(blob: Findings) -> Whereabouts:
+            if blob.sound:
+                return Whereabouts.THERE
             answers = (blob.others.get(node, Condition.UNKNOWN) for node in self._ring.order(blob.ref))
-            return all(found.is_hopeless(overdue=overdue) for found in answers)
+            is_hopeless = are_listed and all(found.is_hopeless(overdue=overdue) for found in answers)
+            return Whereabouts.GONE if is_hopeless or blob.ref in given_up() else Whereabouts.AWAY
 
-        if not (refs and all(self.disks().values())):
-            return self.surely_lost(refs, overdue=overdue)
-        return [blob.ref for blob in self._without_a_copy(refs) if is_hopeless(blob)]
+        return list(map(whereabouts, surveyed))
 
     def surely_lost(self, refs: Sequence[BlobRef], *, overdue: bool) -> list[BlobRef]:
-        gone = [blob.ref for blob in self._without_a_copy(refs)]
-        given_up = self._given_up() if gone else ()
-        return [ref for ref in gone if ref in given_up]
+        given_up = self._given_up()
+        return self.gone([ref for ref in refs if ref in given_up], overdue=overdue)
 
     def disks(self) -> dict[str, str]:
         self.refresh()
@@ -613,7 +627,7 @@ class ReplicatedBlobs(Blobs):
             mended = findings._replace(sound=sound | self._overwrite(blob, corrupt))
             if (lacking := mended.lacking(ring)) > 0:
                 added = self._store(blob, spares, lacking, besides=mended.sound)
-        except BlobLostError:
+        except BlobMissedError:
             return False
         except UnavailableError as error:
             log.warning("cannot yet repair %s/%s: %s", ref.space, ref.digest, error)

@@ -22,7 +22,8 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.disk import Condition
-from graphquilt.storage.formats import BlobRef, copies_wanted, fewest_copies, is_scratch
+from graphquilt.storage.formats import BlobRef, fewest_copies, is_scratch
+from graphquilt.storage.kinds import copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest

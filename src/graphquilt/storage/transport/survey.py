@@ -8,7 +8,8 @@ from typing import NamedTuple
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies
-from graphquilt.storage.formats import copies_wanted, fewest_copies
+from graphquilt.storage.formats import fewest_copies
+from graphquilt.storage.kinds import copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
 from graphquilt.storage.transport.links import HttpRequest

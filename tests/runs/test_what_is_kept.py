@@ -1,0 +1,163 @@
+"""Whatever can be opened is kept, verified and backed up."""
+
+# ruff: noqa: F811
+
+import pytest
+
+import graphquilt
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.home import Home
+from graphquilt.pin import connected
+from graphquilt.runs import backups
+from graphquilt.runs.copies import Inventory, awaited_blobs
+from graphquilt.runs.ledger import line_key
+from graphquilt.runs.records import Line
+from graphquilt.runs.steps import Steps
+from support.services import flip_byte
+from tests.following.shop import Shop, hour
+from tests.published_steps import current_rows, rows_of, step
+from tests.runs.test_borrowing import lent  # noqa: F401
+from tests.runs.test_steps_upkeep import command, current, night
+
+TODAY = "date=2027-01-10"
+
+
+def largest(top, space="*-overlay"):
+    return max(top.rglob(f"{space}/*"), key=lambda path: path.stat().st_size)
+
+
+def spoil(path):
+    path.chmod(0o600)
+    flip_byte(path, path.stat().st_size // 2)
+
+
+def rows_at(home, run_id):
+    with graphquilt.open(home, run_id) as run:
+        return rows_of(run)
+
+
+@pytest.fixture
+def home(tmp_path):
+    night(home := tmp_path / "home", 1)
+    step(home, product=range(50), run_id="noon")
+    return home
+
+
+@pytest.mark.parametrize("is_current", [True, False])
+def test_no_backup_is_sealed_without_a_blob_of_a_step(home, tmp_path, is_current):
+    if not is_current:
+        night(home, 2)
+    spoil(largest(home))
+    with pytest.raises(UsageError, match="has lost or damaged 1 blob"):
+        command(home, "backup", tmp_path / "refused")
+    assert not (tmp_path / "refused" / backups.SEAL_FILE).exists()
+    command(home, "backup", tmp_path / "partial", "--allow-missing")
+    with pytest.raises(UsageError, match="lacks 1 blob"):
+        command(tmp_path / "new", "restore", tmp_path / "partial")
+
+
+@pytest.mark.parametrize("space", ["*-overlay", "*-stepped"])
+def test_no_blob_that_a_seal_lists_is_left_out_of_a_restore(home, tmp_path, space):
+    with connected(Home(home)) as (ledger, blobs):
+        blobs.put_sections(ledger.current().step_input_space, [b"rows"])
+    before = current_rows(home)
+    assert "run noon is current" in command(home, "backup", tmp_path / "backup")
+    spoil(largest(tmp_path / "backup", space))
+    with pytest.raises(UsageError, match="has lost or damaged 1 blob"):
+        command(home, "restore", tmp_path / "backup")
+    assert current_rows(home) == before
+
+
+def test_a_backup_begins_again_if_retention_takes_the_steps(home, tmp_path, monkeypatch):
+    (home / "graphquilt.toml").write_text("keep_runs = 1\n")
+    copy_blob, due = backups._copy_blob, [2]
+
+    def overtaken(source, target, file):
+        if file[1].space.endswith("-overlay") and due:
+            night(home, due.pop())
+        return copy_blob(source, target, file)
+
+    def steps_last(files, blobs, listed=backups._precious_files):
+        return dict(sorted(listed(files, blobs).items(), key=lambda each: "-overlay" in each[0]))
+
+    monkeypatch.setattr(backups, "_BLOBS_AT_ONCE", 1)
+    monkeypatch.setattr(backups, "_copy_blob", overtaken)
+    monkeypatch.setattr(backups, "_precious_files", steps_last)
+    command(home, "backup", tmp_path / "backup")
+    assert current_rows(tmp_path / "backup") == current_rows(home)
+
+
+@pytest.mark.parametrize("is_in_its_line", [True, False])
+def test_verify_names_a_lost_blob_of_an_earlier_nights_step(home, is_in_its_line):
+    night(home, 2)
+    with connected(Home(home)) as (ledger, blobs):
+        if not is_in_its_line:  # As a follower of 0.6 has left it.
+            put = {line_key(ledger.run("day-1")): Line(turns=1).model_dump_json().encode()}
+            ledger.catalog.commit(expect={}, put=put)
+        (lost := largest(home)).unlink()
+        assert [ref.digest for ref in awaited_blobs(ledger, blobs, ())] == [lost.name]
+    with pytest.raises(GraphquiltError, match="the rest of the home is not sound"):
+        command(home, "verify")
+
+
+def test_one_lost_step_hides_no_other_from_repair(home):
+    for number in range(2):
+        step(home, number, product=[number], run_id=f"later-{number}")
+    with connected(Home(home)) as (ledger, blobs):
+        before = set(Inventory(ledger, blobs).refs())
+        blobs.delete([Steps(ledger).named("later-0").contents])
+        first = {ref for ref in before if ref.space.endswith("-overlay") and ref.count == 50}
+        assert first and first <= set(Inventory(ledger, blobs).refs())
+
+
+@pytest.mark.parametrize("name", ["listing", "known_files", "erased_list"])
+def test_a_nights_lists_are_verified_and_repaired(tmp_path, name):
+    shop = Shop(tmp_path)
+    shop.night("first")
+    (tmp_path / "ids.csv").write_text("id\ns1\n")
+    command(shop.home, "erase", "shopper", "--ids", tmp_path / "ids.csv")
+    shop.night("second")
+    shop.night("third")
+    with connected(Home(shop.home)) as (ledger, blobs):
+        ref = getattr(ledger.run("second").spec.snapshot, name)
+        assert ref in Inventory(ledger, blobs).refs(with_caches=False)
+        blobs.delete([ref])
+    for words in (), ("--run", "second"):
+        with pytest.raises(GraphquiltError, match="not sound"):
+            command(shop.home, "verify", *words)
+
+
+def test_the_steps_that_a_rollback_returned_to_outlast_the_next_step(tmp_path):
+    shop = Shop(tmp_path)
+    shop.night()
+    given = {}
+    for number in range(2):
+        shop.write(f"{TODAY}/{number}", hour(number))
+        shop.follow_until_level()
+        given[current(shop.home)] = current_rows(shop.home)
+    shop.night("next")
+    command(shop.home, "rollback", list(given)[-1])
+    shop.write(f"{TODAY}/2", hour(2))
+    shop.follow_until_level()
+    command(shop.home, "backup", tmp_path / "backup")
+    for home in shop.home, tmp_path / "backup":
+        assert {run_id: rows_at(home, run_id) for run_id in given} == given
+
+
+@pytest.mark.parametrize("by", ["run", "follow"])
+def test_a_rotten_step_is_made_again(tmp_path, by):
+    shop = Shop(tmp_path)
+    shop.night()
+    shop.write(f"{TODAY}/0", hour(0))
+    shop.step().close()
+    spoil(largest(shop.home))
+    shop.write(f"{TODAY}/1", hour(1, count=2))
+    shop.step().close() if by == "run" else shop.follow_until_level()
+    assert shop.degrees() == shop.expected()
+
+
+def test_verify_fails_if_a_part_of_the_cache_is_gone(nights, lent):
+    assert nights.command("verify").exit_code == 0
+    nights.blobs.delete([lent])
+    verified = nights.command("verify")
+    assert verified.exit_code and f"{lent.digest} has 0 sound copies" in verified.stdout
