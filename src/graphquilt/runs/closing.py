@@ -8,6 +8,8 @@ from contextlib import suppress
 from itertools import chain, filterfalse
 from pathlib import Path
 
+from pydantic import ValidationError
+
 from graphquilt.errors import GraphquiltError
 from graphquilt.paths import opened
 from graphquilt.runs.ledger import Ledger
@@ -46,7 +48,7 @@ def _is_denied(path: Path) -> bool:
 def _for_the_next_night(blobs: Blobs, run: RunRecord) -> set[BlobRef]:
     from graphquilt.published.format import Manifest  # Numba must not delay the start of every command.
 
-    with suppress(GraphquiltError):
+    with suppress(GraphquiltError, ValidationError):  # It may be another pipeline's.
         if run.manifest:
             return Manifest.read(blobs, run.manifest).for_the_next_night
     return set()
