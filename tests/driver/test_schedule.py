@@ -273,7 +273,7 @@ def test_a_saved_partition_that_is_on_no_disk_is_not_waited_for():
     bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     bench.lost = {ref("train")}
-    bench.blobs.gone = bench.blobs.surely_lost
+    bench.blobs.gone = lambda refs, overdue: bench.blobs.lost(refs)
     bench.fail(bench.latest("z"), "lost", ref("train"))
     bench.wait(5)
     assert bench.started()[:3] == ["train/0", "z/0", "train/0"]
@@ -548,7 +548,7 @@ def test_a_saved_partition_that_is_only_out_of_reach_is_never_trained_again():
     bench = Bench(step("train", 1, keeps=("out",)), step("z", 1, reads_all=(Output("train", "out"),)))
     bench.finish(bench.latest("train"))
     bench.lost = {ref("train")}
-    bench.blobs.surely_lost = lambda refs, overdue: []
+    bench.blobs.gone = lambda refs, overdue: []
     fail_for_want_of(bench, ref("train"), seconds=2 * GIVE_UP_SECONDS)
     assert bench.started().count("train/0") == 1
     assert "Repeat the command to resume" in bench.end.reason

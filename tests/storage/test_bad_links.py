@@ -240,8 +240,13 @@ def test_a_connection_that_may_lead_to_a_stores_old_machine_is_given_up(
         monkeypatch.setattr(Blobs, "secure", lambda *_, **__: connections_after_a_ping())
         assert blobs.secure([]) - before
     else:
+        never_written = [(seal_sections("run", [b"never written"]).ref, 0)]
         with pytest.raises(BlobLostError):
-            blobs.read_sections([(seal_sections("run", [b"never written"]).ref, 0)])
+            blobs.read_sections(never_written)
+        assert connections_after_a_ping() == before, "no name leads elsewhere yet"
+        monkeypatch.setattr(connections, "_look_up", lambda _: {"127.0.0.2"})
+        with pytest.raises(BlobLostError):
+            blobs.read_sections(never_written)
     assert connections_after_a_ping() - before
 
 

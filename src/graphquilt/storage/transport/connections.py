@@ -246,7 +246,7 @@ class StoreConnections:
 
     def borrow(self) -> Links:
         if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
-            self.renew()
+            self.renew(are_old=True)
         with self._lock:
             links = self._idle.pop() if self._idle else Links(self.keys)
             links.keep(self.most_idle)
@@ -276,21 +276,27 @@ class StoreConnections:
         while not all(map(_look_up, urls)) and time.monotonic() < give_up_at:
             time.sleep(1)
 
-    def renew(self) -> None:
-        """Reconnect, unless DNS is down. If that is slow to find out, it goes on in the background."""
+    def renew(self, *, are_old: bool = False) -> None:
+        """Reconnect if a name leads elsewhere now, or if the connections `are_old` and DNS is up.
+
+        If that is slow to find out, it goes on in the background.
+        """
         with self._lock:
-            self._renewed_at = time.monotonic()
+            if are_old:
+                self._renewed_at = time.monotonic()
             if not self._renewal.is_alive():
-                self._renewal = threading.Thread(target=self._renew, name="look-up-stores", daemon=True)
+                self._renewal = threading.Thread(
+                    target=self._renew, args=[are_old], name="look-up-stores", daemon=True
+                )
                 self._renewal.start()
             renewal = self._renewal
         renewal.join(_LOOKUP_SECONDS)
 
-    def _renew(self) -> None:
+    def _renew(self, are_old: bool) -> None:
         """A name that has been deleted for good must not keep us from following another that has moved."""
         found = [(peer, _look_up(url)) for url, peer in self.peers.copy()]
         has_moved = any(addresses and peer not in addresses for peer, addresses in found)
-        if has_moved or all(addresses for _, addresses in found):
+        if has_moved or (are_old and all(addresses for _, addresses in found)):
             self.reconnect()
 
     def close(self) -> None:
