@@ -31,7 +31,7 @@ from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, ta
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import canonical, location, name_of, tables_of
-from graphquilt.runs import forgetting, promotion, undated
+from graphquilt.runs import forgetting, promotion, sharing, undated
 from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
@@ -469,7 +469,8 @@ class Submitter:
             refusal = error
         if not (record.is_resumable or record.date):  # Or a job with a fixed ID would go stale unseen.
             raise refusal
-        with suppress(BadInputError, BlobLostError, ValidationError):
+        is_kept = record.has_snapshot or sharing.lists_of(record)  # No store is awaited for what was freed.
+        with suppress(BadInputError, BlobLostError if is_kept else BlobMissedError, ValidationError):
             if found(only := files_of(self._blobs, snapshot)) == snapshot.fingerprint:
                 self._say(f"files have come since run {record.id} began, and it goes on without them")
                 return only
