@@ -13,7 +13,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.cluster import local
+from graphquilt.cluster import local, role_process
 from graphquilt.driver.election import campaign
 from graphquilt.driver.permits import Permits
 from graphquilt.errors import UnavailableError
@@ -89,6 +89,41 @@ def test_cluster_toml_is_parsed_again_only_once_it_has_changed(idle_cluster: Loc
     with home.description_file.open("a") as file:
         file.write('\n[[nodes]]\nname = "new"\nroles = ["worker"]\n')
     assert home.latest_cluster().nodes[-1].name == "new"
+
+
+def test_a_stores_threads_that_come_during_a_call_share_the_next_and_not_that_one(monkeypatch) -> None:
+    def call() -> int:
+        calls.append(None)
+        eventually(lambda: len(times) >= 22)  # The first took the time twice, and then twenty have come.
+        return len(calls)
+
+    def monotonic() -> int:
+        times.append(None)
+        return len(times)
+
+    calls, times, shared = [], [], role_process.SharedCall(call)
+    monkeypatch.setattr(role_process, "time", Mock(monotonic=monotonic))
+    with ThreadPoolExecutor(21) as pool:
+        first = pool.submit(shared)
+        eventually(lambda: calls)
+        later = [pool.submit(shared) for _ in range(20)]
+    assert (first.result(), {each.result() for each in later}) == (1, {2})
+
+
+def test_a_process_ends_if_one_of_its_threads_never_begins() -> None:
+    program = """
+import threading
+from graphquilt.cluster import processes
+processes._UNBORN_LOOK_SECONDS = 0.01
+processes.end_with_any_thread()
+thread = threading.Thread()
+thread._bootstrap = int  # It ends before it has reported, as one does that finds no memory.
+thread.start()
+"""
+    ended = subprocess.run(
+        [sys.executable, "-c", program], capture_output=True, text=True, timeout=120, check=False
+    )
+    assert "has never begun" in ended.stderr
 
 
 def client(patience: float) -> Members:

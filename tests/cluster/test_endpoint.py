@@ -200,6 +200,15 @@ def test_callers_that_have_gone_are_not_greeted_or_worked_for(server: Server) ->
     assert int(server.ask(server.node)) == before + 1
 
 
+def test_a_fleets_idle_connections_leave_descriptors_for_the_members(server: Server) -> None:
+    psutil.Process(server.process.pid).rlimit(psutil.RLIMIT_NOFILE, (100, 100))
+    member = server.connect(server.inner)
+    for _ in range(120):
+        server.connect(server.node)
+    member.sendall(request(b"key"))
+    assert answer(member) < int(server.ask(server.inner))
+
+
 def test_callers_who_leave_abruptly_cost_no_pause(server: Server) -> None:
     """A pause of 10 ms for each would let a hundred of them a second keep everyone out."""
     server.pause()

@@ -318,7 +318,7 @@ class Endpoint:
         line.crowd.greetings.leave()
         line.require_waiting()
         name = await line.shake_hands(self._tls)
-        self._guard.note_greeted(line.plain, name)
+        self._guard.note_greeted(line.plain, name, is_spare=line.crowd is not self._inner)
         line.is_from_node = name == wire.WRITER
         if not (line.is_from_node and line.crowd is self._inner):
             line.crowd = self._nodes if line.is_from_node else self._readers

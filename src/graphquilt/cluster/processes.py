@@ -10,6 +10,7 @@ import struct
 import subprocess
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -30,6 +31,8 @@ _LAST_WORDS_SECONDS = 5
 _SHORTEST_PAUSE = 0.1
 _LONGEST_PAUSE = 2.0
 _STEADY_SECONDS = 5.0
+_UNBORN_LOOKS = 10
+_UNBORN_LOOK_SECONDS = 2.0
 _children: set[int] = set()
 _FLOCK = struct.Struct("hhqqi4x")  # Linux's struct flock: type, whence, start, length, pid.
 
@@ -61,6 +64,16 @@ def end(reason: str, error: BaseException | None = None) -> NoReturn:
 def end_with_any_thread() -> None:
     """A process that went on without one of its threads would look healthy, and be of no use."""
     threading.excepthook = lambda failure: end("one of its threads has died", failure.exc_value)
+    threading.Thread(target=_end_if_one_never_begins, name="threads", daemon=True).start()
+
+
+def _end_if_one_never_begins() -> NoReturn:
+    """A new thread that finds no memory ends in silence, and `Thread.start` then waits for it for ever."""
+    looks = Counter[threading.Thread]()
+    while max(looks.values(), default=0) < _UNBORN_LOOKS:
+        time.sleep(_UNBORN_LOOK_SECONDS)
+        looks = Counter({each: looks[each] + 1 for each in threading.enumerate() if not each.is_alive()})
+    end("one of its threads has never begun")
 
 
 def reap_orphans() -> NoReturn:

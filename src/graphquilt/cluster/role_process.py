@@ -5,16 +5,19 @@ The process keeps sending its state and its metrics through a pipe, so the super
 
 import itertools
 import logging
+import math
 import os
 import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
-from typing import Final
+from typing import Final, Generic, TypeVar
 
 from prometheus_client import REGISTRY, Metric
 
@@ -24,6 +27,7 @@ from graphquilt.cluster.reports import RoleState
 from graphquilt.home import DATA_DIR_VARIABLE, Home, Node, Port, Role
 from graphquilt.paths import PYTHON
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _TELL_SECONDS: Final = 0.25
@@ -56,6 +60,27 @@ class RoleProcess:
         return self._metrics
 
 
+class SharedCall(Generic[T]):
+    """A store's threads make one call of the catalog at a time. Each shares one that began after it came."""
+
+    def __init__(self, call: Callable[[], T]) -> None:
+        self._call = call
+        self._turn = threading.Lock()
+        self._began = -math.inf
+        self._outcome: Future[T] = Future()
+
+    def __call__(self) -> T:
+        came = time.monotonic()
+        with self._turn:
+            if self._began <= came:
+                self._began, self._outcome = time.monotonic(), Future()
+                try:
+                    self._outcome.set_result(self._call())
+                except Exception as error:
+                    self._outcome.set_exception(error)
+            return self._outcome.result()
+
+
 def main() -> None:
     """Each process imports only its own role's code."""
     signal.signal(signal.SIGTERM, signal.SIG_IGN)  # The supervisor ends us, once the node has drained.
@@ -86,8 +111,8 @@ def main() -> None:
             listener,
             tls,
             cores=cores,
-            own_catalog=partial(catalog_identity, catalog),
-            own_format=partial(cluster_format, catalog),
+            own_catalog=SharedCall(partial(catalog_identity, catalog)),
+            own_format=SharedCall(partial(cluster_format, catalog)),
             own_disk=own_disk if "store" in node.roles else None,
         )
     elif role == "coordinator":

@@ -65,19 +65,25 @@ class Guard:
     def __init__(self) -> None:
         self._strangers = _Crowd(share=1 / 4, most=_MOST_STRANGERS, seconds=HANDSHAKE_SECONDS)
         self._readers = _Crowd(share=1 / 3, most=_MOST_READERS)
+        self._fleet = _Crowd(share=1 / 3)
 
     def admit(self, connection: socket.socket) -> None:
         self._strangers.admit(connection)
 
-    def note_greeted(self, connection: socket.socket, common_name: str | None) -> None:
+    def note_greeted(
+        self, connection: socket.socket, common_name: str | None, *, is_spare: bool = False
+    ) -> None:
+        """A node's connection `is_spare` if a whole fleet keeps such, and others must still get in."""
         self._strangers.forget(connection)
         if common_name == wire.READER:
             self._readers.admit(connection)
+        elif is_spare:
+            self._fleet.admit(connection)
 
     def forget(self, connection: socket.socket) -> None:
         """Call this before the connection is closed."""
-        self._strangers.forget(connection)
-        self._readers.forget(connection)
+        for crowd in (self._strangers, self._readers, self._fleet):
+            crowd.forget(connection)
 
 
 def guarded(server: ssl.SSLContext) -> ssl.SSLContext:
