@@ -11,13 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from unittest.mock import Mock
 
+import psutil
 import pytest
 
-from graphquilt.cluster import local, role_process
+from graphquilt.cluster import coordinator, local, role_process
 from graphquilt.driver.election import campaign
 from graphquilt.driver.permits import Permits
 from graphquilt.errors import UnavailableError
-from graphquilt.home import Home
+from graphquilt.home import Home, Port
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.catalog import disk_list, etcd_members
@@ -162,3 +163,24 @@ def test_no_thread_is_waited_for_without_end(monkeypatch, fault: str) -> None:
     with pytest.raises(UnavailableError, match="hung"):
         client(patience=0).read({})
     ended.set()
+
+
+def test_a_standby_is_ready_for_workers_before_it_is_elected(cluster: LocalCluster) -> None:
+    """Its client keeps two connections to its scheduler, and its probe has one at most."""
+    eventually(cluster.leader)
+    standby = next(name for name in cluster.names("coordinator") if name != cluster.leader())
+    port = cluster.description.node(standby).port_of(Port.SCHEDULER)
+    (process,) = (
+        each for each in psutil.Process(cluster.pgid(standby)).children() if "coordinator" in each.cmdline()
+    )
+    eventually(lambda: sum(each.raddr[1:] == (port,) for each in process.net_connections()) > 1)
+
+
+def test_a_scheduler_that_gains_workers_answers_though_our_own_call_waits(monkeypatch) -> None:
+    monkeypatch.setattr(coordinator, "time", clock := Mock())
+    scheduler, answers = coordinator.Scheduler(Mock(), Mock()), []
+    for minute, workers in enumerate([0, 100, 200, 200, 150]):
+        clock.monotonic.return_value = 60 * minute
+        scheduler.note_workers(workers)
+        answers.append(scheduler.answers)
+    assert answers == [False, True, True, False, False]
