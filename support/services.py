@@ -42,7 +42,7 @@ tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=ca)
 tls.load_cert_chain(identity)
 listener = listen("127.0.0.1", int(port))
 folder = pathlib.Path(folder)
-own_disk = OwnDisk(name, Volume(folder), lambda: FolderCatalog(folder.parent))
+own_disk = OwnDisk(name, Volume(folder), FolderCatalog(folder.parent))
 serve(name, folder, listener, tls, cores=int(cores), own_disk=own_disk)
 """
 MULTIPLEXER = """

@@ -409,7 +409,7 @@ def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(le
         thread.join()
 
 
-@pytest.mark.parametrize("waiting_for", [None, "waiting for 2 storage nodes"])
+@pytest.mark.parametrize("waiting_for", [None, "waiting for 2 storage nodes: No space left on device"])
 def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, monkeypatch, waiting_for):
     monkeypatch.setattr(retention, "clean_up", clean_up := Mock())
     monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))

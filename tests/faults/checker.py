@@ -111,6 +111,9 @@ def two_copies(history: History) -> Findings:
     for event in history.all("verify"):
         if not event.got.get("sound") and not any(event.overlaps(excuse) for excuse in excuses):
             yield event, f"with every storage node well, verify failed: {event.got}"
+    for event in history.all("disks"):
+        if event.got.get("short") and not any(event.overlaps(excuse) for excuse in excuses):
+            yield event, f"with every storage node well, the disks lacked copies: {event.got['short']}"
     for event in history.all("repair"):
         if not event.got.get("sound"):
             yield event, f"copies were not repaired in {event.end - event.start:.0f} s: {event.got}"

@@ -13,6 +13,7 @@ cancel      run                           exit, and whether it took effect but l
 promote     run                           exit
 rollback    run (None: a plain one)       exit, and the run that it went to
 verify      run                           sound
+disks       -                             how many blobs were counted there, and those that were short
 leaders     -                             names
 fault       kind, role, nodes             what a mishap saw (it lasts until all is ready and repaired)
 repair      -                             sound

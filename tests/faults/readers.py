@@ -12,6 +12,7 @@ from pathlib import Path
 
 import graphquilt
 from tests.faults.commands import HANG_SECONDS, Commands
+from tests.faults.disks import count_copies
 from tests.faults.history import Event, Json, Recording
 from tests.faults.references import Probe, answer, fingerprint, summarise_export
 
@@ -65,7 +66,7 @@ class Readers:
         self._seen_complete: set[str] = set()
 
     @contextmanager
-    def reading(self) -> Iterator[None]:
+    def reading(self, *, counts_copies: bool = False) -> Iterator[None]:
         loops = {
             "quick reader": (lambda chance: self._look_up(chance, seconds=0), 0.05),
             "second quick reader": (lambda chance: self._look_up(chance, seconds=1), 0.05),
@@ -76,6 +77,8 @@ class Readers:
             "auditor": (self._audit, 1),
             "onlooker": (self._see_who_leads, 1),
         }
+        if counts_copies:
+            loops["counter"] = (lambda _: count_copies(self._operator.home, self._recording), 0.5)
         threads = [
             threading.Thread(target=self._repeat, args=(name, *loop), name=name, daemon=True)
             for name, loop in loops.items()

@@ -35,6 +35,8 @@ class Load:
     """The `graphquilt.toml` of a local cluster, and of its calm runs."""
     zones: int = 0
     """Those of a local cluster. Each has two stores."""
+    counts_copies: bool = False
+    """Whether a local cluster's disks are looked at all the while."""
 
 
 @dataclass(frozen=True)
@@ -124,7 +126,9 @@ def _loaded(
     clients.publish_once()
     with ExitStack() as stack:
         stack.enter_context(
-            readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading()
+            readers.Readers(commands, recording, menu.probes, scratch, clients.runs).reading(
+                counts_copies=load.counts_copies
+            )
         )
         if set(load.episodes) & set(deliveries.EPISODES):
             stack.enter_context(deliveries.watching(commands, recording, scratch / deliveries.PLACE))

@@ -78,6 +78,7 @@ def test_a_sound_history_passes() -> None:
         ("saved_partitions_stay_saved", started(7, "a")),
         ("saved_partitions_stay_saved", status(7, "a", "running", {"saved": False})),
         ("two_copies", Event("verify", 231, 232, {}, {"sound": False})),
+        ("two_copies", Event("disks", 231, 232, {}, {"short": {"run/digest": ["store-0"]}})),
         ("two_copies", Event("repair", 240, 420, {}, {"sound": False})),
         ("same_bits", status(40, "b", digest="other")),
         ("the_gate", exported(70, "hopeless")),

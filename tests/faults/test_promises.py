@@ -120,10 +120,13 @@ def test_planted_bugs_are_caught(tmp_path: Path) -> None:
 
 
 def test_every_promise_is_kept_while_operators_act_and_machines_sicken(tmp_path: Path) -> None:
-    load = recorder.Load(seed=0, edges=2e5, partitions=4, episodes=("cancel", "hold", "roll_back"))
+    load = recorder.Load(
+        seed=0, edges=2e5, partitions=4, episodes=("cancel", "hold", "roll_back"), counts_copies=True
+    )
     path = recorder.record_local(tmp_path, load, recorder.Havoc(MISHAPS), mishaps.environment(tmp_path))
     events = history.load(path)
 
     assert checker.check(events) == []
     assert sum(event.op in ("fault", "outage") for event in events) == len(MISHAPS)
+    assert sum(bool(event.got.get("blobs")) for event in events if event.op == "disks") > 20
     assert {"cancel", "promote", "rollback"} <= {event.op for event in events}

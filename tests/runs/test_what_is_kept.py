@@ -2,6 +2,8 @@
 
 # ruff: noqa: F811
 
+import os
+
 import pytest
 
 import graphquilt
@@ -161,3 +163,23 @@ def test_verify_fails_if_a_part_of_the_cache_is_gone(nights, lent):
     nights.blobs.delete([lent])
     verified = nights.command("verify")
     assert verified.exit_code and f"{lent.digest} has 0 sound copies" in verified.stdout
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a home to another user")
+@pytest.mark.parametrize(("mode", "umask"), [(0o755, 0o077), (0o755, 0o002), (0o2775, 0o022)])
+def test_a_restored_folder_is_for_the_same_users_whoever_restores_it(home, tmp_path, mode, umask):
+    command(home, "backup", tmp_path / "backup")
+    for path in home, *home.rglob("*"):
+        os.chown(path, 4242, 4243)
+        if path.is_dir():
+            path.chmod(mode)
+    usual = os.umask(umask)
+    try:
+        command(home, "restore", tmp_path / "backup")
+    finally:
+        os.umask(usual)
+    made = {path: path.stat() for path in (home / "restored", *(home / "restored").rglob("*"))}
+    assert {(each.st_uid, each.st_gid) for each in made.values()} == {(4242, 4243)}
+    assert {each.st_mode & 0o7777 for path, each in made.items() if path.is_dir()} == {mode}
+    assert made[largest(home / "restored")].st_mode & 0o004
+    assert not made[largest(home / "restored", "*-check_stamps")].st_mode & 0o004

@@ -1,10 +1,14 @@
 """A third copy is made wherever it can be, and nothing waits for it."""
 
+import errno
+import os
 from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
 
+from graphquilt.cluster import upkeep
+from graphquilt.driver import chores
 from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import UnavailableError
 from graphquilt.runs import copies, unknown
@@ -108,6 +112,61 @@ def test_third_copies_leave_a_margin_and_give_way_when_it_is_used_up(four):
     for _ in range(3):
         blobs.trim(refs, lambda: True)
     assert counts(four, refs) == {2}, "however full the disks are"
+
+
+def test_third_copies_give_way_to_a_run_that_waits_for_room_and_stay_away_until_it_ends(four, monkeypatch):
+    restart(four.nodes, SMALL_DISK)
+    refs = [client(four, "", 3).put_sections("run", [bytes([n]) * 25_000], n) for n in range(32)]
+    blobs = client(four, "", 3)
+    ledger = Mock(
+        queue=lambda: queue, progress=lambda _: Mock(waiting_for=reason), catalog=Mock(get=lambda _: None)
+    )
+    monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=lambda: refs, is_only_cached=bool))
+    fleet = Mock(blobs=blobs, ledger=ledger, engine=Mock(machines=dict), at_risk=list)
+    care = upkeep.Upkeep(Mock(), fleet, is_busy=lambda: True)
+    care._may_trim = lambda: True
+
+    def after_a_while():
+        for _ in range(3):
+            care._scrub()
+            care._repairer._full_check_due = 0
+            care._repairer.repair()
+        return counts(four, refs)
+
+    queue, reason = [Mock(space="tonight")], "waiting for a worker"
+    with monkeypatch.context() as patch:
+        patch.setattr(blobs, "is_cramped", lambda: False)
+        patch.setattr(blobs, "trim", Mock(side_effect=AssertionError("that asks every store")))
+        assert after_a_while() == {3}
+    reason = f"store0: {os.strerror(errno.ENOSPC)}"
+    assert after_a_while() == {2}
+    reason = None
+    assert after_a_while() == {2}
+    queue = []
+    assert 3 in after_a_while()
+
+
+def test_a_silent_store_is_copied_only_once_it_has_had_the_time_to_return(four, monkeypatch):
+    refs = put_some(client(four, "", 3))
+    silent, *others = four.nodes
+    last_but_one = next(ref for ref in refs if silent in four.holders(ref))
+    next(node for node in others if node in four.holders(last_but_one)).file(last_but_one).unlink()
+    silent.kill()
+
+    def elsewhere(ref):
+        return len(set(four.holders(ref)) - {silent})
+
+    fleet = Mock(blobs=client(four, "", 3), engine=Mock(machines=dict))
+    monkeypatch.setattr(chores, "SILENCE_SECONDS", (3600, 3600))
+    repairer = chores.Repairer(fleet, lasting=lambda: refs, passing=list)
+    repairer.repair()
+    waiting = [ref for ref in refs if silent in four.holders(ref) and ref != last_but_one]
+    assert {*map(elsewhere, waiting)} == {2} and elsewhere(last_but_one) == 3
+    assert repairer.short == len(waiting)
+    monkeypatch.setattr(chores, "SILENCE_SECONDS", (0, 0))
+    repairer._full_check_due = 0
+    repairer.repair()
+    assert {*map(elsewhere, refs)} == {3}
 
 
 @pytest.mark.parametrize("others", ["are rotten", "are lost", "cannot be read in time"])

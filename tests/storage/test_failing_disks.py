@@ -7,14 +7,17 @@ import socket
 import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.runs import copies
 from graphquilt.storage.blobs import BlobRef, disk
+from graphquilt.storage.blobs.disk import Disk
 from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.catalog import given_up
+from graphquilt.storage.formats import seal_sections
 from graphquilt.storage.transport.connections import RequestGroup, Timing
 from graphquilt.storage.transport.placement import Ring
 from graphquilt.storage.transport.replicated import ReplicatedBlobs
@@ -114,6 +117,24 @@ def test_a_copy_whose_folder_could_not_be_synced_is_not_counted(stores: Stores) 
     gone.kill()
     assert stores.client().repair([ref], deep=False) == []
     assert stores.client().audit([ref], deep=True) == [1]
+
+
+def test_a_put_that_fails_to_sync_takes_no_copy_that_another_has_confirmed(
+    tmp_path: Path, monkeypatch
+) -> None:
+    blob, failing = seal_sections("run", [b"precious"]), Disk(tmp_path)
+    move = disk._move
+
+    def overtaken(draft: Path, target: Path, **options: bool) -> bool:
+        monkeypatch.setattr(disk, "_move", move)
+        Disk(tmp_path).write("run", blob.ref.digest, [blob.data])
+        return move(draft, target, **options)
+
+    monkeypatch.setattr(disk, "_move", overtaken)
+    monkeypatch.setattr(failing, "_sync_folders", Mock(side_effect=OSError("too many open files")))
+    with pytest.raises(OSError, match="too many"):
+        failing.write("run", blob.ref.digest, [blob.data])
+    assert (tmp_path / "run" / blob.ref.digest).read_bytes() == blob.data
 
 
 @pytest.mark.parametrize("calls", [["stat", "replace"], ["open"]], ids=["it takes no write", "it does"])

@@ -1,7 +1,9 @@
 """The stores keep what a restored catalog does not know."""
 
 import shutil
+import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,7 +12,7 @@ from graphquilt.home import Home
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.method.bias import Ranking
 from graphquilt.published.format import Manifest
-from graphquilt.runs import unknown
+from graphquilt.runs import copies, unknown
 from graphquilt.runs.copies import Inventory, verify_the_rest
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Cost, Progress, Receipt, TaskId
@@ -99,11 +101,16 @@ def test_what_a_run_published_before_the_catalog_went_back_counts_without_a_rece
     assert reported(nights) == {vectors.digest, manifest.digest}
 
 
-def test_an_upload_that_is_writing_its_confirmation_is_no_problem(stores, nights, tmp_path):
+def test_an_upload_that_is_writing_its_confirmation_is_no_problem(stores, nights, tmp_path, monkeypatch):
     (edges := tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
     graphs = StoredGraphs(nights.ledger.catalog, nights.blobs)
     graphs.upload(str(edges), "store://g")
-    halved(stores, *graphs.confirmations())
-    assert not reported(nights)
+    confirmation = nights.blobs.read_whole(halved(stores, *graphs.confirmations()))
+    with monkeypatch.context() as patch:
+        patch.setattr(copies, "_REPAIR_WAIT_SECONDS", 0)
+        assert reported(nights) == {confirmation.ref.digest}, "unless it stays short"
+    with monkeypatch.context() as patch:
+        patch.setattr(copies, "time", Mock(wraps=time, sleep=lambda _: nights.blobs.put(confirmation)))
+        assert not reported(nights)
     ref = halved(stores, graphs.blobs("store://g")[0])
     assert reported(nights) == {ref.digest}

@@ -2,14 +2,17 @@
 
 import json
 from collections.abc import Callable
+from unittest.mock import Mock
 
 import pytest
 
 from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
 from graphquilt.inputs.known import known_blobs, write_known
 from graphquilt.inputs.roster import read_roster
+from graphquilt.runs.caches import plan_without_lost_cache
 from graphquilt.storage.blobs import Whereabouts
 from graphquilt.storage.catalog import Catalog, disk_list, given_up
+from graphquilt.storage.formats import FOR_NEXT_RUN
 from graphquilt.storage.volume import MACHINE_ID, _text
 from support.services import Store, Stores
 from tests.local_cluster import eventually
@@ -64,3 +67,15 @@ def test_a_blob_is_gone_once_every_listed_disk_lacks_it(stores: Stores) -> None:
     assert blobs.locate([ref], overdue=False) == [Whereabouts.GONE]
     with pytest.raises(BlobLostError):
         blobs.read_whole(ref)
+
+
+def test_a_night_waits_a_while_for_a_cache_that_is_away_and_not_for_one_that_is_gone(stores: Stores) -> None:
+    index = stores.client().put_sections("run" + FOR_NEXT_RUN, [b"{}"])
+    run, holders = Mock(**{"spec.cache.index": index}), stores.holders(index)
+    take_away(stores, holders, "is down")
+    assert not plan_without_lost_cache(run, stores.client(), {index.digest}, overdue=False)
+    assert plan_without_lost_cache(run, stores.client(), {index.digest}, overdue=True)
+    for node in holders:
+        node.file(index).unlink()
+        node.restart()
+    eventually(lambda: plan_without_lost_cache(run, stores.client(), {index.digest}, overdue=False))

@@ -60,7 +60,7 @@ class Leader:
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._driver: Driver | None = None
-        self._upkeep = Upkeep(home, fleet, is_busy=self._is_busy, is_waiting=self._is_waiting)
+        self._upkeep = Upkeep(home, fleet, is_busy=self._is_busy)
         self._jobs = Jobs()
         self._is_exporting = False
         self._set_aside: dict[str, float] = {}

@@ -14,6 +14,7 @@ from graphquilt.driver.chores import REPAIR_SECONDS, Repairer
 from graphquilt.driver.election import OrderedKey
 from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.loop import Jobs
+from graphquilt.errors import tells_of_a_full_disk
 from graphquilt.home import Home, Port
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
 from graphquilt.runs.copies import Inventory, forget_void_losses
@@ -30,22 +31,24 @@ SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 SCRUB_BYTES_PER_SECOND: Final = 4e6
 """Scrubs are so far apart that each store reads about this much, on average."""
+_MOST_MARGINS: Final = 8
+"""A disk with so many free is not the one that a run waits for."""
 
 BLOBS_LOST = Gauge("graphquilt_blobs_lost", "Blobs of which the last repair found no copy.")
 BLOBS_SHORT = Gauge("graphquilt_blobs_short", "Precious blobs that the last repair left short of a copy.")
 
 
 class Upkeep:
-    def __init__(
-        self, home: Home, fleet: Fleet, *, is_busy: Callable[[], bool], is_waiting: Callable[[], bool]
-    ) -> None:
-        """While the cluster `is_busy`, scrubs wait. But if a run `is_waiting`, surplus copies go at once."""
+    def __init__(self, home: Home, fleet: Fleet, *, is_busy: Callable[[], bool]) -> None:
+        """While the cluster `is_busy`, scrubs wait. But if a run waits for room, extra copies go at once."""
         self._home = home
         self._fleet = fleet
         self._ledger = fleet.ledger
         self._fenced = {LEADER: fleet.term.fence}
         self._is_busy = is_busy
-        self._is_waiting = is_waiting
+        self._needy: str | None = None
+        """The space of the run under way, if that has waited for room."""
+        self._margins = 1
         inventory = Inventory(fleet.ledger, fleet.blobs)
         self._repairer = Repairer(
             fleet, lasting=inventory.all_kept, passing=fleet.at_risk, is_cached=inventory.is_only_cached
@@ -126,8 +129,9 @@ class Upkeep:
         unscrubbed = counted + time.monotonic() - self._scrub_counted_until
         self._note_unscrubbed(unscrubbed)
         blobs = self._fleet.blobs
+        waits_for_room = self._note_want_of_room()
         if unscrubbed < SCRUB_OVERDUE_SECONDS and self._is_busy():
-            if self._is_waiting() or blobs.is_cramped():
+            if waits_for_room or blobs.is_cramped():
                 self._trim(self._repairer.wanted())
             return
         wanted = self._repairer.wanted()
@@ -143,9 +147,22 @@ class Upkeep:
         if lost and (lost := lost.intersection(self._repairer.wanted())):
             log.error("the scrub found blobs with no sound copy", extra={"blobs": len(lost)})
 
+    def _note_want_of_room(self) -> bool:
+        """A refused blob may be of any size. So more gives way at each look, and stays away for that run."""
+        queue = self._ledger.queue()
+        needy = [run for run in queue if tells_of_a_full_disk(self._ledger.progress(run).waiting_for or "")]
+        if needy:
+            self._needy, self._margins = needy[0].space, min(2 * self._margins, _MOST_MARGINS)
+        elif self._needy not in {run.space for run in queue}:
+            self._needy, self._margins = None, 1
+        self._repairer.makes_extras = self._needy is None
+        return bool(needy)
+
     def _trim(self, refs: list[BlobRef]) -> None:
         """An upload's confirmation is meant to be on every store that has some of it."""
-        self._fleet.blobs.trim([ref for ref in refs if not is_confirmation(ref)], self._may_trim)
+        self._fleet.blobs.trim(
+            [ref for ref in refs if not is_confirmation(ref)], self._may_trim, margins=self._margins
+        )
 
     def _may_trim(self) -> bool:
         """The last leader's warrants have expired. So have those of our last scrub, which is longer ago."""

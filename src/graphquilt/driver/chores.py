@@ -16,11 +16,11 @@ from graphquilt.driver.health import Health
 from graphquilt.driver.loop import Loop
 from graphquilt.driver.requests import ExportRequest, Outcome, RepairRequest, Request, TaskSuccess
 from graphquilt.errors import GraphquiltError, UnavailableError
-from graphquilt.runs.copies import in_need_of_repair, short_of_copies
+from graphquilt.runs.copies import SHORT_PING_SECONDS, in_need_of_repair, short_of_copies
 from graphquilt.runs.patience import PATIENCE_SECONDS
 from graphquilt.runs.records import TaskId
 from graphquilt.storage.blobs import BlobRef, is_scratch
-from graphquilt.storage.formats import SPARE
+from graphquilt.storage.formats import SPARE, fewest_copies
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.kinds import can_be_remade
 
@@ -42,6 +42,10 @@ REPAIR_SECONDS: Final = 3.0
 SPOT_CHECK_BLOBS: Final = 100
 FULL_CHECK_SHARE: Final = 0.01
 """The share of a core to spend on checking every blob, when the samples have shown nothing wrong."""
+SILENCE_SECONDS: Final = 60.0, 600.0
+"""A blob that is still saved waits for a silent store as long as one link would take to copy all such, within
+these limits. A store that is paused or restarted is back by then."""
+_LINK_BYTES_PER_SECOND: Final = 100e6
 
 
 def export(
@@ -183,6 +187,9 @@ class Repairer:
         """The starts that were known before that check began. It is empty while new damage is repaired."""
         self._left: set[BlobRef] = set()
         """The precious blobs that still seemed damaged after that check."""
+        self.makes_extras = True
+        """Not while a run needs their room."""
+        self._waiting_since: dict[BlobRef, float] = {}
 
     def wanted(self) -> list[BlobRef]:
         """Every blob that must have all its copies, listed afresh. Nothing could mend a spare."""
@@ -199,15 +206,36 @@ class Repairer:
         precious = [ref for ref in damaged if not is_scratch(ref.space)]
         if not self._left.issuperset(precious):
             self.counted = {}
-        lost = set(repair(self._fleet, damaged, still_wanted=self._still_wanted, is_cached=self._is_cached))
-        short = set(short_of_copies(self._fleet.blobs, [ref for ref in precious if ref not in lost]))
+        waiting = self._can_wait(precious)
+        due = [ref for ref in damaged if ref not in waiting]
+        lost = set(repair(self._fleet, due, still_wanted=self._still_wanted, is_cached=self._is_cached))
+        short = {*waiting, *short_of_copies(self._fleet.blobs, list(set(precious).difference(lost, waiting)))}
         self._left = set(in_need_of_repair(self._fleet.blobs, precious))
-        self._full_check_due = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
+        rested = time.monotonic() + (time.thread_time() - began) / FULL_CHECK_SHARE
+        self._full_check_due = min([rested, *waiting.values()])
         wanted = self.wanted() if lost or short else ()
         self.lost = len(lost.intersection(wanted))
         self.missing = {ref for ref in lost.intersection(wanted) if not _is_cheap(ref, self._is_cached)}
         self.short = len(short.union(ref for ref in lost if not is_scratch(ref.space)).intersection(wanted))
         self.counted = starts
+
+    def _can_wait(self, damaged: list[BlobRef]) -> dict[BlobRef, float]:
+        """Those that lack only an extra copy, which had better not be made yet, and until when."""
+        blobs, now = self._fleet.blobs, time.monotonic()
+        fewest, saved = fewest_copies(blobs.copies), []
+        if (
+            damaged
+            and blobs.copies > fewest
+            and (not self.makes_extras or blobs.unreachable(SHORT_PING_SECONDS))
+        ):
+            examined = zip(damaged, blobs.examine(damaged, deep=False, quick=True), strict=True)
+            saved = [ref for ref, (sound, corrupt) in examined if sound >= fewest and not corrupt]
+        self._waiting_since = {ref: self._waiting_since.get(ref, now) for ref in saved}
+        if not self.makes_extras:
+            return dict.fromkeys(saved, math.inf)
+        least, most = SILENCE_SECONDS
+        patience = min(max(sum(ref.size for ref in saved) / _LINK_BYTES_PER_SECOND, least), most)
+        return {ref: since + patience for ref, since in self._waiting_since.items() if now < since + patience}
 
     def _passes_spot_check(self) -> bool:
         """A lost store shows even in a small sample. An extra copy that could not be made is no news."""

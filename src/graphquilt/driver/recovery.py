@@ -34,6 +34,8 @@ OVERDUE_SECONDS: Final = 900.0
 Beyond that, a saved partition is waited for while a store is away, and on a cluster the previous run until
 an operator gives it up.
 """
+CACHE_SECONDS: Final = 30.0
+"""How long to wait for the stores that have a part of the cache, before all the input is read instead."""
 LOOK_AGAIN_SECONDS: Final = 3.0
 """How often to look for the blobs that are being made again."""
 
@@ -141,10 +143,11 @@ class Recovery:
         now = self._loop.now()
         confirmed = [each for each in absences if self._dispatcher.machines.confirm(each.machines, now)]
         overdue = any(map(self._is_overdue, confirmed))
+        has_waited = any(now - each.first_noticed >= CACHE_SECONDS for each in absences)
         fleet = self._fleet
 
         def audit() -> Replan | None:
-            if replan := caches.plan_without_lost_cache(self._run, fleet.blobs, digests):
+            if replan := caches.plan_without_lost_cache(self._run, fleet.blobs, digests, overdue=has_waited):
                 return replan
             if is_of_previous_run(self._run, fleet.ledger, fleet.blobs, digests):
                 self._of_previous_run = set(digests)

@@ -29,6 +29,7 @@ closing            what users who may only read a folder are kept from
 erasing            what may still hold an erased node
 step_audits        whether the steps must be made again
 copies             whether blobs have all their copies, and what is lost
+access             whose a restored folder is
 backups            copying a home, and restoring one; `noted_end` lets a plain copy be checked
 
 `patience` says how long anything waits. Carrying a run out is the work of `graphquilt.driver`.

@@ -10,7 +10,7 @@ from graphquilt.errors import BlobMissedError
 from graphquilt.inputs.known import known_blobs
 from graphquilt.pipeline.index.origins import cache_use
 from graphquilt.runs import sharing
-from graphquilt.runs.copies import out_of_reach
+from graphquilt.runs.copies import SHORT_PING_SECONDS, out_of_reach
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import RunRecord
@@ -62,14 +62,19 @@ def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[R
     return None
 
 
-def plan_without_lost_cache(run: RunRecord, blobs: Blobs, missed: Collection[str]) -> Replan | None:
-    """A replan if one of the `missed` digests is of the cache, and has no sound copy within reach."""
+def plan_without_lost_cache(
+    run: RunRecord, blobs: Blobs, missed: Collection[str], *, overdue: bool = True
+) -> Replan | None:
+    """A replan if one of the `missed` digests is of the cache, and is gone, or away and `overdue`."""
     if run.spec.cache is None:
         return None
     index = run.spec.cache.index
     suspects = [index]  # It may have been freed with the rest, once the last task had read it.
     with suppress(BlobMissedError):
         suspects += cache.outputs(blobs, index)
-    if not out_of_reach(blobs, [ref for ref in suspects if ref.digest in missed]):
+    if not (unfound := out_of_reach(blobs, [ref for ref in suspects if ref.digest in missed])):
+        return None
+    is_any_store_silent = blobs.nodes and blobs.unreachable(SHORT_PING_SECONDS)  # `gone` would wait for it.
+    if not overdue and (is_any_store_silent or not blobs.gone(unfound, overdue=True)):
         return None
     return Replan(run.spec.model_copy(update={"cache": None}), "part of the cache is lost", keeps_saved=True)

@@ -153,8 +153,7 @@ def _verify_the_rest(
     named = inventory.named()
     unnamed = unknown.unnamed_blobs(ledger, blobs, named)
     refs = sorted({*named, *unnamed, *inventory.holes_in_caches}.difference(verified))
-    # An upload writes its confirmation after its commit, so nothing tells whether it has got through that.
-    unconfirmed = unknown.unconfirmed(ledger, blobs, unnamed).union(filter(is_confirmation, refs))
+    unconfirmed = unknown.unconfirmed(ledger, blobs, unnamed)
     cached = [
         ref for ref in refs if inventory.is_only_cached(ref) and maker_of(ref.space) is not Maker.NEXT_STEP
     ]
@@ -204,7 +203,7 @@ def _problems(
                 del examined[ref]
 
     drop_freed()
-    mended = [] if absent else _await_extra_copies(blobs, short())
+    mended = [] if absent else _await_late_copies(blobs, short())
     if doubtful := sorted({*mended, *(ref for ref in short() if not examined[ref].corrupt)}):
         examined.update(zip(doubtful, blobs.examine(doubtful, without=absent), strict=True))
         drop_freed()
@@ -221,13 +220,20 @@ def _problems(
     return problems
 
 
-def _await_extra_copies(blobs: Blobs, short: list[BlobRef]) -> list[BlobRef]:
-    """A write goes on without a slow store, and the leader soon makes up for it. Returns the mended ones."""
-    if not short or blobs.copies == fewest_copies(blobs.copies):
-        return []
+def _await_late_copies(blobs: Blobs, short: list[BlobRef]) -> list[BlobRef]:
+    """Returns those that the leader has mended meanwhile.
+
+    A write goes on without a slow store's extra copy, and an upload writes its confirmation after its commit.
+    """
+
+    def is_any_late(refs: list[BlobRef]) -> bool:
+        has_extras = blobs.copies > fewest_copies(blobs.copies)
+        is_confirming = bool(blobs.nodes) and any(map(is_confirmation, refs))
+        return is_confirming or (has_extras and len(blobs.unsaved(refs)) < len(refs))
+
     deadline = time.monotonic() + _REPAIR_WAIT_SECONDS
     lacking = short
-    while lacking and len(blobs.unsaved(lacking)) < len(lacking) and time.monotonic() < deadline:
+    while lacking and is_any_late(lacking) and time.monotonic() < deadline:
         time.sleep(1)
         lacking = short_of_copies(blobs, lacking)
     return sorted(set(short).difference(lacking))

@@ -250,9 +250,10 @@ class Blobs(Protocol):
         """Give up the connections that are open, since a host's name may now mean another machine."""
         return
 
-    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool], *, margins: int = 1) -> None:
         """Remove one copy of each blob that has too many, and extra copies from disks that are nearly full.
 
+        A disk should have so many of its `margins` free. Beyond one, no copy is moved to another disk.
         `may_trim` must be True only if no other call has been told so within `surplus.WARRANT_SECONDS`.
         """
         return

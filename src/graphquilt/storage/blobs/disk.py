@@ -185,7 +185,6 @@ class Disk:
             # A copy on a bare mount point would be hidden when the volume returns.
             if durable and self._volume and not self.id():
                 raise OSError(errno.ENODEV, "the catalog does not list this disk yet")
-            is_new = durable and not target.exists()
             while not _move(draft, target, is_shared=not self._is_private):
                 pass
         except BaseException:
@@ -195,10 +194,8 @@ class Disk:
             if is_synced:
                 self._sync_folders(target)
         except OSError:
-            # No audit may count this copy. One that has replaced another is better than none, so it stays.
+            # No audit may count this copy. But it stays, since another put may just have confirmed that name.
             self._failed.add(written)
-            if is_new and os.path.samestat(written, target.stat()):
-                target.unlink()
             raise
 
     def _make_folders(self) -> None:

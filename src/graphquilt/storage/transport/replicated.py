@@ -477,9 +477,10 @@ class ReplicatedBlobs(Blobs):
         )
         return found
 
-    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool]) -> None:
-        in_the_way = surplus.in_the_way(self._stores, self._ring, refs)
-        for node, share in grouped((node, ref) for ref, node in in_the_way.items()).items():
+    def trim(self, refs: Sequence[BlobRef], may_trim: Callable[[], bool], *, margins: int = 1) -> None:
+        in_the_way = surplus.in_the_way(self._stores, self._ring, refs, margins)
+        movable = in_the_way if margins == 1 else {}
+        for node, share in grouped((node, ref) for ref, node in movable.items()).items():
             # Another disk may have room. A quick survey would miss the copies that full disks have passed on.
             found = survey(self._stores, self._ring, share, deep=False, patient=False, without=[node])
             self._repair(found, [node])

@@ -9,7 +9,8 @@ whenever a copy goes, two others were there moments before, and nobody else was 
 Extra copies give way, so that whatever would fit with two copies of each blob goes on with more.
 
 A repair makes an extra copy only while its disk keeps a *margin* free. Once a disk has under half of that
-left, the leader moves or removes enough of its extra copies to win the margin back.
+left, the leader moves or removes enough of its extra copies to win the margin back. While a run
+waits for room, each disk must have several margins free.
 """
 
 import secrets
@@ -93,15 +94,17 @@ def allowances(stores: StoreConnections, ring: Ring) -> Allowances:
     return Allowances({node: room.free - room.margin for node, room in _ask(stores, ring).items()})
 
 
-def shortages(stores: StoreConnections, ring: Ring) -> dict[str, int]:
-    """How many bytes each store that is nearly full should free."""
-    rooms = _ask(stores, ring).items()
-    return {node: room.margin - room.free for node, room in rooms if room.free < room.margin / 2}
+def shortages(stores: StoreConnections, ring: Ring, margins: int = 1) -> dict[str, int]:
+    """How many bytes each store should free that lacks over half a margin of so many."""
+    lacking = ((node, margins * room.margin - room.free, room) for node, room in _ask(stores, ring).items())
+    return {node: size for node, size, room in lacking if size > room.margin / 2}
 
 
-def in_the_way(stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef]) -> dict[BlobRef, str]:
+def in_the_way(
+    stores: StoreConnections, ring: Ring, refs: Sequence[BlobRef], margins: int
+) -> dict[BlobRef, str]:
     """The blobs that should give up a copy, each with that copy's store. Few and large ones are chosen."""
-    if not (lacking := shortages(stores, ring)):
+    if not (lacking := shortages(stores, ring, margins)):
         return {}
     fewest = fewest_copies(ring.copies)
     with_extras = {ref for ref in refs if copies_wanted(ref.space, ring.copies) > fewest}

@@ -1,5 +1,6 @@
 """Finds out which storage nodes hold each of many blobs."""
 
+import json
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import filterfalse, islice, pairwise
@@ -9,6 +10,7 @@ from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs import BlobRef, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies
 from graphquilt.storage.formats import fewest_copies
+from graphquilt.storage.grouping import grouped
 from graphquilt.storage.kinds import copies_wanted
 from graphquilt.storage.transport import wire
 from graphquilt.storage.transport.connections import StoreConnections
@@ -16,7 +18,6 @@ from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.placement import COPIES, Ring
 
 _CONDITIONS = {condition.value: condition for condition in Condition}
-_BLOBS_ASKED_OF_ALL = 5_000
 _TRICKLE_BYTES = 200 * (wire.LENGTH.size + 1)
 """A disk that gives fewer answers than these in the time after which a node is late must hold up nobody."""
 
@@ -110,26 +111,24 @@ def find_strays(
 ) -> None:
     """Once stores or zones have been added, a precious blob may have a further copy on any of the old ones.
 
-    Nearly every answer is a miss, so all the stores get the same request, and no miss is remembered.
+    So each store lists what it has, which is far less than all the blobs.
     """
     if len(ring.names) <= ring.reach:
         return
-    whole = [blob for blob in blobs if blob.lacking(ring) <= 0 and not is_scratch(blob.ref.space)]
+    whole = (blob for blob in blobs if blob.lacking(ring) <= 0 and not is_scratch(blob.ref.space))
+    by_name = grouped(((blob.ref.space, blob.ref.digest), blob) for blob in whole)
     strays: list[tuple[str, Findings]] = []
 
-    def note(node: str, blob: Findings, part: memoryview) -> None:
-        if not (bytes(part) == Condition.MISSING.value or node in blob.sound or node in blob.others):
-            strays.append((node, blob))
+    def note(node: str, space: str, part: memoryview) -> None:
+        listed = (blob for digest in json.loads(bytes(part)) for blob in by_name.get((space, digest), ()))
+        strays.extend((node, blob) for blob in listed if node not in blob.sound and node not in blob.others)
 
-    nodes = set(ring.names) - skipping
-    for start in range(0, len(whole), _BLOBS_ASKED_OF_ALL):
-        share = whole[start : start + _BLOBS_ASKED_OF_ALL]
-        body = wire.request_body([(ref.space, ref.digest, ref.size) for ref, _, _ in share])
-        requests = [
-            (node, HttpRequest("POST", "/audit", body, wire.in_turn(share, partial(note, node))))
-            for node in nodes
-        ]
-        nodes -= stores.broadcast(requests, least_progress=_TRICKLE_BYTES)
+    if spaces := sorted({space for space, _ in by_name}):
+        body = wire.request_body(spaces)
+        stores.broadcast(
+            (node, HttpRequest("POST", "/contents", body, wire.in_turn(spaces, partial(note, node))))
+            for node in set(ring.names) - skipping
+        )
     stores.broadcast(_requests(strays, deep=deep), deep=deep)
 
 
