@@ -62,18 +62,24 @@ def test_a_rollback_stops_an_export_which_its_open_reader_can_then_repeat(
         return fleet.client.export(opened, ExportOptions(place=place)) if by_fleet else run.export(place)
 
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    with fleet.leading(), pytest.raises(RefusedError, match="rolled back"):
+        export()
+    # The client gives up as soon as it sees the rollback. Only now have that and the late mark both ended.
+    assert "_SUCCESS" not in contents(place)
     with fleet.leading():
-        with pytest.raises(RefusedError, match="rolled back"):
-            export()
-        assert "_SUCCESS" not in contents(place)
         export()
     assert exported_run(place) == "tue"
     assert [each.is_live for each in Outputs(fleet.ledger).listed()] == [False]
 
 
-def test_the_export_of_a_client_that_may_only_read_outlasts_a_rollback(fleet, run, place, monkeypatch):
+def test_a_client_that_may_only_read_takes_its_late_export_back_and_can_repeat_it(
+    fleet, run, place, monkeypatch
+):
     monkeypatch.setattr(Outputs, "put", Mock(side_effect=AccessDeniedError("a reader may only read")))
     before_the_mark(monkeypatch, place, lambda: rollback(Home(fleet.home)))
+    with pytest.raises(RefusedError, match="rolled back"):
+        run.export(place)
+    assert "_SUCCESS" not in contents(place)
     run.export(place)
     assert exported_run(place) == "tue"
 
