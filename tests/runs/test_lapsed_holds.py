@@ -1,5 +1,8 @@
 """A hold whose holder has fallen silent is not one that was released."""
 
+from datetime import datetime, timedelta
+from unittest.mock import Mock
+
 import pytest
 
 import graphquilt
@@ -9,10 +12,11 @@ from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.stored import Part, StoredGraphs
 from graphquilt.pin import Pin, connected
+from graphquilt.runs import ledger
 from graphquilt.runs.ledger import LEADER
 from graphquilt.runs.records import Progress
-from graphquilt.runs.retention import clean_up
-from graphquilt.storage.catalog import holds
+from graphquilt.runs.retention import clean_up, unknown_spaces
+from graphquilt.storage.catalog import holds, timers
 from tests.published_runs import publish, random_nodes
 
 URL = "store://g"
@@ -25,8 +29,23 @@ def lapse(catalog):
 
 
 def hours_pass(monkeypatch, hours):
-    then = holds._now() + hours * 3600
-    monkeypatch.setattr(holds, "_now", lambda: then)
+    def later(catalog, look=timers._look):
+        return look(catalog)._replace(since_boot=look(catalog).since_boot + hours * 3600)
+
+    monkeypatch.setattr(timers, "_look", later)
+
+
+def clocks_step(monkeypatch, hours, boot=None):
+    """Every wall clock is wrong from now on. The leader may also be another machine."""
+
+    def stepped(catalog, look=timers._look):
+        now = look(catalog)
+        return now._replace(boot=boot or now.boot, by_the_store=now.by_the_store + hours * 3600)
+
+    wrong = Mock(now=lambda: datetime.now() + timedelta(hours=hours))
+    monkeypatch.setattr(timers, "_look", stepped)
+    for module in holds, ledger:
+        monkeypatch.setattr(module, "datetime", wrong)
 
 
 def upload(nights, meanwhile=lambda: None):
@@ -44,10 +63,10 @@ def test_a_silent_reader_of_a_bucket_keeps_its_run(s3_url, monkeypatch):
     monkeypatch.setattr(Pin, "_keep_holding", lambda _: None)
     publish(s3_url, random_nodes(shopper=range(10)), run_id="a")
     Home(s3_url).catalog_identity()
-    with graphquilt.open(s3_url) as run, connected(Home(s3_url)) as (ledger, blobs):
+    with graphquilt.open(s3_url) as run, connected(Home(s3_url)) as (runs, blobs):
         publish(s3_url, random_nodes(shopper=range(11)), run_id="b")
-        lapse(ledger.catalog)
-        clean_up(ledger, blobs, ledger.catalog.commit(expect={}, put={LEADER: b"us"}), keep_runs=1)
+        lapse(runs.catalog)
+        clean_up(runs, blobs, runs.catalog.commit(expect={}, put={LEADER: b"us"}), keep_runs=1)
         assert run.vectors("shopper", [3]).shape == (1, 128)
 
 
@@ -64,6 +83,41 @@ def test_lapsed_holds_keep_their_run_for_a_day_and_leave_nothing(nights, monkeyp
     hours_pass(monkeypatch, 1)
     assert nights.clean_up(keep=1) == ["b"]
     assert not catalog.scan("lapsed/")
+
+
+@pytest.mark.parametrize("boot", [None, "another"])
+@pytest.mark.parametrize("hours", [-25, 25, 9000])
+def test_a_wrong_clock_ends_no_lapsed_hold(nights, monkeypatch, hours, boot):
+    nights.publish("a")
+    nights.ledger.hold("a").let_lapse()
+    lapse(nights.ledger.catalog)
+    nights.publish("b")
+    assert nights.clean_up(keep=1) == ["a", "b"]
+    clocks_step(monkeypatch, hours, boot)
+    assert nights.clean_up(keep=1) == nights.clean_up(keep=1) == ["a", "b"]
+
+
+def test_a_lapsed_hold_ends_though_every_night_has_a_new_machine(nights, monkeypatch):
+    nights.publish("a")
+    nights.ledger.hold("a").let_lapse()
+    lapse(nights.ledger.catalog)
+    nights.publish("b")
+    for machine in "xyz":
+        clocks_step(monkeypatch, 24, machine)
+        kept = nights.clean_up(keep=1)
+    assert kept == ["b"]
+
+
+def test_a_lapsed_hold_on_a_run_that_the_catalog_has_lost_is_timed_too(nights, monkeypatch):
+    nights.publish("a")
+    nights.blobs.put_sections(lost := "run-0123456789abcdef-directory", [b"ids"])
+    nights.ledger.holds.take("run-0123456789abcdef", {}).let_lapse()
+    lapse(nights.ledger.catalog)
+    nights.clean_up(keep=1)
+    assert unknown_spaces(nights.ledger, nights.blobs) == []
+    hours_pass(monkeypatch, 25)
+    nights.clean_up(keep=1)
+    assert unknown_spaces(nights.ledger, nights.blobs) == [lost]
 
 
 def test_a_reader_that_wakes_and_closes_does_not_end_the_day_of_another(nights):

@@ -20,6 +20,7 @@ from graphquilt.storage.catalog.holds import Holds
 from tests.local_cluster import eventually
 from tests.published_runs import publish, random_nodes
 from tests.runs.commands import Commands
+from tests.runs.test_lapsed_holds import clocks_step, hours_pass
 
 AS_NOBODY = """
 import graphquilt, os, sys
@@ -89,15 +90,17 @@ def test_in_a_bucket_a_burst_of_runs_does_not_push_out_the_one_that_was_just_cur
 
 
 @pytest.mark.parametrize("hours_later", [25, -25])
-def test_a_replaced_run_goes_when_its_time_is_up(nights, monkeypatch, hours_later):
+def test_a_replaced_run_goes_when_its_time_is_up_whatever_the_clocks_say(nights, monkeypatch, hours_later):
     def kept():
         clean_up(nights.ledger, nights.blobs, nights.fence, keep_runs=1, keep_hours=24)
         return [run.id for run in nights.ledger.runs()]
 
     nights.publish("a", "b")
     assert kept() == ["a", "b"]
-    then = ledger._now() + hours_later * 3600
-    monkeypatch.setattr(ledger, "_now", lambda: then)
+    clocks_step(monkeypatch, hours_later)
+    hours_pass(monkeypatch, 23.5)
+    assert kept() == ["a", "b"]
+    hours_pass(monkeypatch, 1)
     assert kept() == ["b"]
     assert not nights.ledger.catalog.scan("replaced/")
 
@@ -109,9 +112,9 @@ def test_in_a_bucket_it_gets_an_error_once_retention_has_taken_its_run(s3_url, m
     monkeypatch.setattr(Holds, "take", Mock(side_effect=AccessDeniedError("no")))
     with graphquilt.open(s3_url) as run, connected(Home(s3_url)) as (runs, blobs):
         publish(s3_url, random_nodes(shopper=range(11)), run_id="b")
-        a_day_later = ledger._now() + 25 * 3600
-        monkeypatch.setattr(ledger, "_now", lambda: a_day_later)
         fence = runs.catalog.commit(expect={}, put={ledger.LEADER: b"us"})
+        clean_up(runs, blobs, fence, keep_runs=1, keep_hours=24)
+        hours_pass(monkeypatch, 25)
         clean_up(runs, blobs, fence, keep_runs=1, keep_hours=24)
         with pytest.raises(BlobLostError, match="retention"):
             run.vectors("shopper", [3])

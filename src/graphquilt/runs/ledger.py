@@ -29,7 +29,7 @@ rosters                        which of someone else's workers keep each space; 
 speeds                         the machines that were slower than the usual one; see `driver.speeds`
 keepers/SPACE                  the machines that may have its scratch outside the home; see `keepers`
 callers/ID/TOKEN               a command that waits for the run, with no cluster; see `driver.turns`
-replaced/SPACE                 when the run last stopped being current, by the wall clock
+replaced/SPACE                 when the run last stopped being current; see `storage.catalog.timers`
 progress/SPACE                 the Progress
 timeline/SPACE                 the latest time in the run's history
 clock/SPACE                    the seconds that count towards the run's deadline
@@ -38,7 +38,7 @@ scratch-receipts/...           likewise, those that go once the run is over
 history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/, lasting/, lapsed/      someone needs a run's blobs; see `storage.catalog.holds`
-restored-elsewhere             present if a cluster's catalog may be a copy, whose original goes on
+restored-elsewhere             present if a cluster's catalog may be a copy; see `exporting.owners`
 preserved                      the runs whose blobs stay for others that we do not know; see `unknown`
 """
 
@@ -82,7 +82,7 @@ from graphquilt.runs.records import (
     Step,
 )
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, value_of
+from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, timers, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
 from graphquilt.storage.grouping import batched
 from graphquilt.upgrade import doubts
@@ -107,6 +107,7 @@ COUNTED: Final = "counted"
 SUCCESSION_LENGTH: Final = 100
 NIGHTS_REMEMBERED: Final = 8
 """The current run and a week before it."""
+_REPLACED: Final = "replaced/"
 _KEYS_PER_COMMIT: Final = 500
 FORGOTTEN: Final = "~"
 """A run whose ID has been freed waits for retention under an ID that contains this character."""
@@ -167,7 +168,7 @@ def _parsed(value: bytes) -> RunRecord:
 
 
 def _replaced_key(run: RunRecord) -> str:
-    return f"replaced/{run.space}"
+    return _REPLACED + run.space
 
 
 def _rollback_key(current: int) -> str:
@@ -356,10 +357,11 @@ class Ledger:
             if (night := stored.get(_night_key(run_id)))
         }
 
-    def was_current_within(self, run: RunRecord, hours: float) -> bool:
-        """Whether another replaced it that recently. A clock that was far ahead does not keep it for good."""
-        entry = self.catalog.get(_replaced_key(run)) if hours else None
-        return bool(entry and abs(_now() - float(entry.value)) < hours * 3600)
+    def current_within(self, hours: float) -> set[str]:
+        """The spaces of the runs that another replaced that recently. Each pass of retention must ask."""
+        notes = self.catalog.scan(_REPLACED)
+        recent = notes.keys() - timers.overdue(self.catalog, "replaced", notes, hours)
+        return {key.removeprefix(_REPLACED) for key in recent}
 
     def last_rollback(self) -> int:
         """How many runs had been begun at the last rollback."""

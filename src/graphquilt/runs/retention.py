@@ -11,6 +11,7 @@ even when a leader that has been deposed does it. See `unknown` for what a resto
 import logging
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from functools import cache
 from typing import Final, TypeAlias
 
 from graphquilt.crashpoints import crash_point
@@ -75,7 +76,7 @@ def clean_up(
     That sends their lists of kept blobs to every store, which comes to a gigabyte on a large cluster.
     """
     sweep = _sweeper_of_work(ledger, blobs)
-    ledger.holds.time_lapsed(ledger.spaces(), hold_hours)
+    _time_lapsed_holds(ledger, blobs, hold_hours)
     if any(_lacks_room(ledger, record) for record in ledger.runs()[-1:]):
         free_abandoned(ledger, blobs)
     _retire(ledger, fence, keep_runs=keep_runs, keep_hours=keep_hours)
@@ -120,6 +121,16 @@ def clean_up(
     _sweep_orphans(ledger, blobs, sweep, orphans, shared)
     if not unread:
         _prune_notes(ledger, blobs, shared)
+
+
+def _time_lapsed_holds(ledger: Ledger, blobs: Blobs, hours: float) -> None:
+    """A run that a restore has lost has neither a record nor a note. A writer's space has a note."""
+    known, notes, stored = ledger.spaces(), cache(ledger.holds.notes), cache(blobs.spaces)
+
+    def is_of_a_run(space: str) -> bool:
+        return space in known or (space not in notes() and any(_is_within(each, space) for each in stored()))
+
+    ledger.holds.time_lapsed(is_of_a_run, hours)
 
 
 def _later_than(earlier: Sequence[RunRecord], runs: Sequence[RunRecord]) -> list[RunRecord]:
@@ -302,12 +313,13 @@ def _retire(ledger: Ledger, fence: int, *, keep_runs: int, keep_hours: float) ->
     runs, needed = _runs_and_holds(ledger)
     runs = [stored for stored in runs if not stored.record.retired]
     spared = _spared(ledger, [record for record, _ in runs], current, keep_runs)
+    recent = ledger.current_within(keep_hours)
     for stored in reversed(runs):
         record = stored.record
         if record.id in spared or record.state == "running" or _is_wanted(record, needed, runs):
             continue
         # Either of these may be for a reader that cannot write a hold.
-        if not (ledger.holds.is_locked(record.space) or ledger.was_current_within(record, keep_hours)):
+        if not (ledger.holds.is_locked(record.space) or record.space in recent):
             ledger.change(stored, expect={LEADER: fence, CURRENT: pointer}, retired=True)
             crash_point("after-retiring")
 

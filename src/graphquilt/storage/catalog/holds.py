@@ -9,7 +9,7 @@ long one that keeps the space. These are the keys.
 
 holds/SPACE/SHORT          under the short lease
 lasting/SPACE/SHORT/LONG   under the long one
-lapsed/SPACE               when retention last found a lapsed hold on this run, by the wall clock
+lapsed/SPACE               when retention last found a lapsed hold on this run. `timers` says how long ago
 """
 
 import fcntl
@@ -17,7 +17,7 @@ import hashlib
 import os
 import re
 import struct
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
@@ -25,7 +25,7 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import AccessDeniedError, OutcomeUnknownError
 from graphquilt.paths import opened
-from graphquilt.storage.catalog import ABSENT, Catalog, Lease
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease, timers
 from graphquilt.storage.grouping import batched
 
 BEGUN: Final = b"begun"
@@ -89,10 +89,6 @@ def _lock(kind: int, space: str) -> bytes:
 
 def space_key(space: str) -> str:
     return f"spaces/{space}"
-
-
-def _now() -> float:
-    return datetime.now().timestamp()  # On a cluster's coordinator, `time.time` is not the wall clock.
 
 
 class Hold(Lease):
@@ -179,18 +175,18 @@ class Holds:
             if (match := _LASTING_KEY.fullmatch(key)) and f"{LIVE}{match[1]}/{match[2]}" not in live
         ]
 
-    def time_lapsed(self, runs: Collection[str], hours: float) -> None:
-        """Replace the lapsed holds on each of these spaces by one note, which keeps it for so many hours.
+    def time_lapsed(self, is_of_a_run: Callable[[str], bool], hours: float) -> None:
+        """Replace the lapsed holds on each run by one note, which keeps it for so many hours.
 
         Dead readers' leases would pile up, and might never end: etcd renews them all at each election.
         """
         for hold in self._lapsed():
-            note = {LAPSED + hold.space: b"%f" % _now()}
-            if hold.space in runs and self._commit({hold.key: hold.revision}, note):
+            note = {LAPSED + hold.space: b"%f" % datetime.now().timestamp()}
+            if is_of_a_run(hold.space) and self._commit({hold.key: hold.revision}, note):
                 self._catalog.revoke(hold.lease)
-        for key, entry in self._catalog.scan(LAPSED).items():
-            if abs(_now() - float(entry.value)) >= hours * 3600:
-                self._catalog.commit(expect={key: entry.revision}, delete=[key])
+        notes = self._catalog.scan(LAPSED)
+        for key in timers.overdue(self._catalog, "lapsed", notes, hours):
+            self._catalog.commit(expect={key: notes[key].revision}, delete=[key])
 
     def end_lapsed(self, prefix: str = "", *, among: Collection[str] | None = None) -> set[str]:
         """End the lapsed holds on some writers' spaces, and return those. If one wakes, it cannot commit."""

@@ -219,6 +219,11 @@ class LogCatalog:
             if some:
                 self._files.delete([f"{FOLDER}/{name}" for name in some])
 
+    @property
+    def store_time(self) -> float:
+        """When the last commit that we know of was written, by the store's clock."""
+        return self._state.written
+
     def _uptime(self) -> Uptime | None:
         """An object store has a clock of its own, so ours is not needed to check it."""
         return None
