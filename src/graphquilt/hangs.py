@@ -115,12 +115,12 @@ def wait_or_kill(child: "subprocess.Popen[bytes]") -> None:
     child.wait()
 
 
-def lock_within(descriptor: int, seconds: float) -> bool:
+def lock_within(descriptor: int, seconds: float, how: int = fcntl.LOCK_EX) -> bool:
     """Lock a file, or return False if its holder takes too long. That may be paused."""
     began = time.monotonic()
     while True:
         with suppress(BlockingIOError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, how | fcntl.LOCK_NB)
             return True
         if (waited := time.monotonic() - began) >= seconds:
             return False

@@ -1,25 +1,31 @@
 """Paths on this machine: telling them from URLs, and keeping other users out of them."""
 
 import ctypes
-import fcntl
 import itertools
 import os
 import re
+import secrets
 import stat
+import struct
 import sys
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Final
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 
 PYTHON: Final = (sys.executable, "-P")
 """How we start Python. Without the flag it would import from the current folder, which may be anyone's."""
 
+LOCK_SECONDS: Final = 60.0
+
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+.-]+):(/|$)")
 """One slash is enough, because `Path("s3://bucket")` has already become "s3:/bucket" when we see it."""
+_STATX: Final = struct.Struct("I76xqI")
+"""Of C's `struct statx`: which fields it has, and the time of birth."""
 _OUR_SCHEMES: Final = ("s3", "s3a", "gs", "az", "abfs", "abfss", "file", "store", "iceberg")
 
 
@@ -136,6 +142,26 @@ def memory_file(label: str) -> int:
     return descriptor
 
 
+def mark_of(folder: Path, *, may_make: bool = True) -> str:
+    """A random name for this very folder, which goes with it. Making one takes no room on a full disk."""
+    link = folder / ".mark"
+    if may_make and not link.is_symlink():
+        close_to_others(folder)
+        with suppress(FileExistsError):
+            link.symlink_to(secrets.token_hex(6))
+    return str(link.readlink()) if link.is_symlink() else ""
+
+
+def birth_of(file: Path) -> str:
+    """What no copy of a file shares with it: its inode, and when that was made, if its file system tells."""
+    found = ctypes.create_string_buffer(256)
+    current_folder, wanted = -100, 0x800
+    with suppress(AttributeError):  # An old C library lacks the call, as Python does.
+        _c_library().statx(current_folder, os.fsencode(file), 0, wanted, found)
+    told, seconds, nanoseconds = _STATX.unpack_from(found)
+    return f"{file.stat().st_ino} {(seconds, nanoseconds) if told & wanted else ''}"
+
+
 @contextmanager
 def opened(path: str | Path, flags: int = os.O_RDONLY, mode: int = 0o600) -> Iterator[int]:
     descriptor = os.open(path, flags, mode)
@@ -147,10 +173,31 @@ def opened(path: str | Path, flags: int = os.O_RDONLY, mode: int = 0o600) -> Ite
 
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
-    """Take turns with other threads and processes, however long that takes."""
-    with opened(folder) as descriptor:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
+    """Take turns with other threads and processes, by a file that only the folder's writers can open.
+
+    It is there only meanwhile, so no `chmod -R` opens it to others.
+    """
+    from graphquilt.hangs import lock_within  # It loads psutil.
+
+    path, deadline = folder / ".turn", time.monotonic() + LOCK_SECONDS
+    while True:
+        with opened(path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o200) as descriptor:
+            with suppress(OSError):  # It may be another user's.
+                os.fchmod(descriptor, folder.stat().st_mode & 0o022 | 0o200)
+            if not lock_within(descriptor, deadline - time.monotonic()):
+                raise UnavailableError(f"another process has locked {path} for {LOCK_SECONDS:g} s: end it")
+            if _is_named(descriptor, path):  # Otherwise its last holder has deleted it.
+                try:
+                    yield
+                finally:
+                    path.unlink(missing_ok=True)
+                return
+
+
+def _is_named(descriptor: int, path: Path) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    return False
 
 
 def own_like(descriptor: int, model: os.stat_result) -> None:

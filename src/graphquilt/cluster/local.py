@@ -1,6 +1,5 @@
 """A whole cluster on this machine. Each node is a process group with its own loopback ports and folder."""
 
-import fcntl
 import os
 import random
 import signal
@@ -18,9 +17,10 @@ import psutil
 from graphquilt.cluster import processes, reports, restore
 from graphquilt.cluster.membership.etcd import find_etcd
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
+from graphquilt.hangs import lock_within
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
-from graphquilt.paths import PYTHON, private_folder
+from graphquilt.paths import LOCK_SECONDS, PYTHON, private_folder
 from graphquilt.upgrade import COMMAND, UpgradeNeededError
 
 LOOPBACK: Final = "127.0.0.1"
@@ -195,5 +195,6 @@ def _is_free(base_port: int) -> bool:
 def _locked(path: Path) -> Iterator[TextIO]:
     path.parent.mkdir(parents=True, exist_ok=True)
     with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+        if not lock_within(file.fileno(), LOCK_SECONDS):
+            raise UnavailableError(f"another command has locked {path} for {LOCK_SECONDS:g} s: end it")
         yield file
