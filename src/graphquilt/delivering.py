@@ -11,7 +11,7 @@ from graphquilt.pin import connected
 from graphquilt.published.export import removal
 from graphquilt.published.export.options import place_named
 from graphquilt.runs.exporting import nightly
-from graphquilt.runs.exporting.outputs import latest_of
+from graphquilt.runs.exporting.outputs import Output, latest_of
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
@@ -37,8 +37,12 @@ def deliver(home: Home, night: RunRecord, say: Callable[[str], None], how: "How"
                     _begin(records, output, night, place, write)
                     say(f"wrote the output {output.name} to {place}")
                 fault = f"the old outputs {output.name} are not all deleted"
-                for old in patiently(partial(records.prune, output.name, output.keep)) if output.keep else ():
-                    say(f"deleted the output {output.name} in {old}")
+                if output.keep:
+                    pruned = patiently(partial(records.prune, output.name, output.keep))
+                    for old in pruned.deleted:
+                        say(f"deleted the output {output.name} in {old}")
+                    for old, reason in pruned.spared.items():
+                        say(f"warning: `keep` leaves the output {output.name} in {old}, because {reason}")
             except GraphquiltError as error:
                 failures.append((f"{fault}: {error}", error))
     if failures:
@@ -52,21 +56,36 @@ def deliver(home: Home, night: RunRecord, say: Callable[[str], None], how: "How"
 
 def warn_of_missing(home: Home, ledger: Ledger, say: Callable[[str], None]) -> None:
     """After a rollback, which must not wait for any to be written."""
-    if home.config.output and (night := ledger.current()):
-        listed = nightly.listed(ledger)
-        for name in (each.name for each in home.config.output if not latest_of(listed, each.name, night)):
-            say(f"warning: run {night.id} has no output {name}; `graphquilt promote {night.id}` writes it")
+    if not (night := ledger.current()):
+        return
+    listed = nightly.listed(ledger)
+    for output, _ in listed:
+        if (output.space, output.state) == (night.space, "outdated") and not latest_of(
+            listed, output.name, night
+        ):
+            say(f"warning: {why_outdated(home, output)}")
+    for name in (each.name for each in home.config.output if not latest_of(listed, each.name, night)):
+        say(f"warning: run {night.id} has no output {name}; `graphquilt promote {night.id}` writes it")
+
+
+def why_outdated(home: Home, output: Output) -> str:
+    again = f"`graphquilt promote {output.night}` writes it again"
+    if not any(each.name == output.name for each in home.config.output):
+        again = f"delete it, and {again if output.with_run else 'repeat its command'}"
+    return (
+        f"{output.place} is no longer offered, as it may have erased nodes that a later output lacks: {again}"
+    )
 
 
 def _is_done(ledger: Ledger, output: NightlyOutput, night: RunRecord, place: str) -> bool:
-    """What `keep` has deleted is written again only if its night is current again."""
+    """What is deleted or outdated is written again only if its night is current again."""
     listed = patiently(partial(nightly.listed, ledger))
-    own = [
+    own = {
         each.output.state
         for each in listed
         if (each.output.name, each.output.space, each.output.place) == (output.name, night.space, place)
-    ]
-    if "deleted" in own and (current := patiently(ledger.current)) and current.id != night.id:
+    }
+    if own & {"deleted", "outdated"} and (current := patiently(ledger.current)) and current.id != night.id:
         return True
     return "complete" in own and removal.is_complete(place)
 

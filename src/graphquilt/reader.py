@@ -317,6 +317,7 @@ class Run(Analyses):
         from graphquilt.published.export import places
         from graphquilt.runs.exporting import processes
         from graphquilt.runs.exporting.client import ExportClient
+        from graphquilt.runs.exporting.erasures import again_if_erased
         from graphquilt.runs.exporting.readers import ReadersWriter
 
         pin, record = self._open_pin(), self.chosen.record
@@ -328,11 +329,15 @@ class Run(Analyses):
         pin.learn_of_erasures()
         nodes = sum(self.kind(name).nodes for name in options.types or self.types)
         perform_all = functools.partial(processes.perform_all, pin.home, pin.blobs, nodes)
-        writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, record, pin.erased, options, perform_all)
-        vectors = writer.write().vectors
-        if not writer.is_recorded:
-            say(f"`graphquilt outputs` will not list {options.place}: we cannot change the catalog")
-        return vectors
+
+        def write() -> int:
+            writer = ReadersWriter(pin.home, pin.ledger, pin.blobs, record, pin.erased, options, perform_all)
+            vectors = writer.write().vectors
+            if not writer.is_recorded:
+                say(f"`graphquilt outputs` will not list {options.place}: we cannot change the catalog")
+            return vectors
+
+        return again_if_erased(pin.ledger.catalog, write, pin.learn_of_erasures)
 
     def recommend(
         self,

@@ -37,6 +37,8 @@ from graphquilt.published.export.options import (
     TableReport,
     place_named,
 )
+from graphquilt.published.export.stamps import Stamp
+from graphquilt.published.export.tasks import PerformAll
 from graphquilt.published.filter_rule import Relations
 from graphquilt.published.filters import Given, given_edges, given_ids, rows_of_split
 from graphquilt.published.format import Manifest, NodeType
@@ -44,6 +46,7 @@ from graphquilt.published.ids import Ids, check_counts
 from graphquilt.published.lookup import Published
 from graphquilt.published.search import HOW_TO_CHOOSE, exactness
 from graphquilt.runs.exporting.client import ExportClient
+from graphquilt.runs.exporting.erasures import again_if_erased
 from graphquilt.runs.exporting.exporter import in_this_process
 from graphquilt.runs.exporting.readers import ReadersWriter
 from graphquilt.runs.exporting.records import Exports
@@ -165,17 +168,23 @@ def tabulate(
         if caller is None:
             return _told(ExportClient(ledger, blobs, say, has_fleet=True).tabulate(run, options, inputs))
         pin.learn_of_erasures()
-        writer = partial(ReadersWriter, pin.home, ledger, blobs, run, pin.erased, options, inputs=inputs)
+
+        def write(perform_all: PerformAll, stamp: Callable[[], Stamp | None]) -> Exported:
+            def once() -> Exported:
+                writer = ReadersWriter(pin.home, ledger, blobs, run, pin.erased, options, perform_all, inputs)
+                return writer.write(stamp=stamp())
+
+            return again_if_erased(ledger.catalog, once, pin.learn_of_erasures)
 
         def lead(fleet: Fleet) -> Exported:
             on_workers = partial(exports.perform_all, fleet, lambda _, news: say(news))
-            return writer(on_workers).write(stamp=stamps.give(place))
+            return write(on_workers, partial(stamps.give, place))
 
         try:
             report = caller.with_fleet(lead).report
         except places.OutOfReachError as error:
             say(f"this machine is writing {place} alone, because the fleet cannot write there: {error}")
-            report = writer(in_this_process(blobs)).write().report
+            report = write(in_this_process(blobs), lambda: None).report
         assert report
         return _told(report)
 

@@ -68,6 +68,7 @@ class Analyses(Reader):
         from graphquilt.analysis import groups
         from graphquilt.published.export import places, removal
         from graphquilt.published.export.tasks import in_threads
+        from graphquilt.runs.exporting.erasures import again_if_erased
         from graphquilt.runs.exporting.outputs import Outputs
         from graphquilt.runs.exporting.readers import ReadersWriter
         from graphquilt.tabulating import Wanted, tabulate
@@ -77,37 +78,42 @@ class Analyses(Reader):
         screen = validated(Screen, {"min_score": min_score, "min_degree": min_degree})
         pin, kind = self._open_pin(), self.kind(type)
         pin.learn_of_erasures()
-        erased = pin.erased
         exact = exactness(exact=how.get("exact"), approximate=how.get("approximate", False))
         say = _saying(progress=how.get("progress", True))
         search = groups.Search(self, kind, min_score, min_degree, say, exact)
-        if seeds is not None:
-            seeds = search.read_seeds(seeds, how.get("reading") or pin.home.config.input)
+        reading = how.get("reading") or pin.home.config.input
+        given = None if seeds is None else search.read_seeds(seeds, reading)
         options = None
         if out is not None:
-            asked = xxhash.xxh3_64_hexdigest(ascii([screen, seeds, exact is False]).encode())
+            asked = xxhash.xxh3_64_hexdigest(ascii([screen, given, exact is False]).encode())
             options = ExportOptions(place=place_named(out, self.id), types=(type,), groups=asked)
             places.prepare(options, self.id)
-        if seeds is not None:
-            found = search.around(seeds)
-        else:
-            with tempfile.TemporaryDirectory() as folder:
-                wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
-                report = tabulate(pin, self, wanted, work or folder, **how)
-                suspects = groups.read_suspects(
-                    places.open_place(place := place_named(work or folder, self.id))
+
+        def find() -> "Groups":
+            erased = pin.erased
+            if given is not None:
+                found = search.around(given)
+            else:
+                with tempfile.TemporaryDirectory() as folder:
+                    wanted = Wanted(kind, kind, groups.NEAREST, with_bias=False, screen=screen)
+                    report = tabulate(pin, self, wanted, work or folder, **how)
+                    suspects = groups.read_suspects(
+                        places.open_place(place := place_named(work or folder, self.id))
+                    )
+                    removal.remove(place, self.id, self.digest)
+                with suppress(GraphquiltError):  # A note of a place that is empty does no harm.
+                    notes = Outputs(pin.ledger).noted(place)
+                    Outputs(pin.ledger).drop(each for each in notes if not each.output.is_elsewhere)
+                found = search.among(suspects)
+                found.approximate, found.overlap = report.approximate, report.overlap
+            if options:
+                writer = ReadersWriter(
+                    pin.home, pin.ledger, pin.blobs, pin.record, erased, options, in_threads(pin.blobs)
                 )
-                removal.remove(place, self.id, self.digest)
-            with suppress(GraphquiltError):  # A note of a place that is empty does no harm.
-                Outputs(pin.ledger).drop(Outputs(pin.ledger).noted(place))
-            found = search.among(suspects)
-            found.approximate, found.overlap = report.approximate, report.overlap
-        if options:
-            writer = ReadersWriter(
-                pin.home, pin.ledger, pin.blobs, pin.record, erased, options, in_threads(pin.blobs)
-            )
-            writer.write(given=found.as_file())
-        return found
+                writer.write(given=found.as_file())
+            return found
+
+        return again_if_erased(pin.ledger.catalog, find, pin.learn_of_erasures) if options else find()
 
     def explain(
         self,

@@ -57,6 +57,7 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_un
     from graphquilt.progress import say
     from graphquilt.published.filter_rule import are_known
     from graphquilt.published.filters import given_ids, read_ids
+    from graphquilt.runs.exporting.erasures import wait_for_writers
 
     with graphquilt.open(home.location) as run, open_ledger(home) as ledger:
         before = patiently(partial(erased.Erased.read, ledger.catalog))
@@ -74,6 +75,7 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_un
             "If it is meant, give it in parts"
         )
     with open_ledger(home) as ledger:
+        wait_for_writers(ledger.catalog, say)
         patiently(partial(erased.add, ledger.catalog, type, ids))
     require_noted_end(home)
     repeated = int(before.among(type, ids).sum())

@@ -47,6 +47,7 @@ _OF_THE_MEMBERS: Final = re.compile(rb"asking-witnesses|witnessed/|restarts/|pas
 """The keys that members keep for themselves, or did in version 0.4. They mean nothing in another epoch."""
 
 _ELSEWHERE = "the catalog was restored on other machines or disks"
+_UNPROVEN: Final = "the catalog was restored on disks that may be copies"
 _ELSEWHERE_KEY: Final = "restored-elsewhere"
 
 
@@ -172,12 +173,14 @@ class Backup(Frozen):
 
     def with_holds_of(self, latest: "Backup") -> Self:
         """Since the backup was made, runs may have been opened, outputs begun, and nodes erased."""
-        from graphquilt.runs.exporting.restores import OUTLASTING  # A supervisor must stay light.
+        from graphquilt.runs.exporting.restores import OUTLASTING, settled  # A supervisor must stay light.
 
         writers = latest.values(*OUTLASTING)
         later = (key for key in latest.keys if key.is_a_hold or b64decode(key.name) in writers)
         keys = {key.name: key for key in (*self.keys, *later)}
-        return self.model_copy(update={"keys": tuple(sorted(keys.values()))})
+        merged = self.model_copy(update={"keys": tuple(sorted(keys.values()))})
+        is_the_same = self.unleased() == latest.unleased()
+        return merged if is_the_same else merged._with(settled(self._plain(), latest._plain()))
 
     def with_readers_of(self, folders: Iterable["Backup"]) -> Self:
         """Holds are not chained, so after a fork any folder of the epoch may have one that we lack.
@@ -204,15 +207,22 @@ class Backup(Frozen):
         from graphquilt.runs.exporting.restores import in_a_copy  # A supervisor must stay light.
 
         told = {} if self.get(_ELSEWHERE_KEY) else {_ELSEWHERE_KEY: _ELSEWHERE.encode()}
-        return self._with(told | in_a_copy(self._of_outputs(), _ELSEWHERE))
+        return self._with(told | in_a_copy(self._plain(), _ELSEWHERE))
+
+    def with_owner_of(self, replaced: "Backup | None") -> Self:
+        """Only a catalog that is `replaced` on its own disks hands on the owner of its outputs."""
+        told = replaced.get(_ELSEWHERE_KEY) if replaced else _UNPROVEN.encode()
+        if self.was_restored_elsewhere and _ELSEWHERE.encode() not in told:
+            told = _ELSEWHERE.encode()
+        return self if told == self.get(_ELSEWHERE_KEY) else self._with({_ELSEWHERE_KEY: told})
 
     def with_writers_in_doubt(self) -> Self:
         from graphquilt.runs.exporting.restores import in_doubt  # A supervisor must stay light.
 
-        return self._with(in_doubt(self._of_outputs()))
+        return self._with(in_doubt(self._plain()))
 
-    def _of_outputs(self) -> dict[str, bytes]:
-        found = self.values("exports/", "outputs/").items()
+    def _plain(self) -> dict[str, bytes]:
+        found = self.values("exports/", "outputs/", "runs/", "line/").items()
         return {name.decode(): b64decode(value) for name, value in found}
 
     def _with(self, put: dict[str, bytes]) -> Self:

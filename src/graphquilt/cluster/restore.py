@@ -66,11 +66,12 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         is_a_copy = may_be_a_copy(disks, best, chosen)
         if source:
             chosen = chosen.in_our_format()
-        if best:
-            chosen = chosen.with_holds_of(best.with_readers_of(folders.values()))
+        chosen = chosen.with_holds_of(best.with_readers_of(folders.values()) if best else Backup())
         if accept_loss:
             chosen = chosen.with_writers_in_doubt()
-        steps.enter(epoch, chosen.with_exports_left_to_clients() if is_a_copy else chosen)
+        if is_a_copy:
+            chosen = chosen.with_exports_left_to_clients()
+        steps.enter(epoch, chosen.with_owner_of(best if "sound" in disks else None))
     _await_forming(home, present, epoch)
     _fence(home, epoch)
     return epoch

@@ -87,6 +87,11 @@ class Erased(Frozen):
         found._read_at = last
         return found
 
+    @property
+    def fence(self) -> dict[str, int]:
+        """What a commit must expect, if nothing may have been erased since this was read."""
+        return {_LAST: self._read_at.revision if self._read_at else ABSENT}
+
     def __bool__(self) -> bool:
         return bool(self.erasures)
 
@@ -173,8 +178,9 @@ def add(catalog: Catalog, type: str, ids: pa.Array) -> Erased:
             type=type, nodes=len(some), time=time.time(), key=key, hashes=np.sort(hashes).tobytes()
         )
         name = f"{ERASED}/{len(erased.erasures):09}-{secrets.token_hex(8)}"
-        expect = {_LAST: erased._read_at.revision if erased._read_at else ABSENT}
-        catalog.commit(expect=expect, put={name: erasure.model_dump_json().encode(), _LAST: name.encode()})
+        catalog.commit(
+            expect=erased.fence, put={name: erasure.model_dump_json().encode(), _LAST: name.encode()}
+        )
 
 
 def _tags(type: str, key: str, ids: pa.Array) -> NDArray[np.uint32]:

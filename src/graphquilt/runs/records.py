@@ -347,8 +347,13 @@ class RunRecord(Frozen):
 
     @property
     def erased(self) -> tuple[str, str]:
-        """Digests of the list: of the nodes that it lacks, and of those that no reader of it was given."""
-        return self.spec.snapshot.erased, (self.step and self.step.erased) or self.spec.snapshot.erased
+        """Digests of the list: of the nodes that it lacks, and of those that no reader of it was given.
+
+        Once its line has turned, a step may have had readers under the same ID before it was made again.
+        """
+        is_the_first = self.step and not any(turn for turn, _ in self.step.turns)
+        own = self.step.erased if self.step and is_the_first else ""
+        return self.spec.snapshot.erased, own or self.spec.snapshot.erased
 
     @property
     def overlay_space(self) -> str:

@@ -21,7 +21,13 @@ def is_in_sight(place: str, run_id: str) -> bool:
     return is_object_url(place) or next(shared, Path(place)).is_dir()
 
 
-def remove(name: str, run_id: str, digest: str) -> None:
+def has_files_of(place: str, run_id: str, digest: str) -> bool:
+    """The claim comes first, and goes last."""
+    claim = places.read_claim(places.open_place(place))
+    return claim is not None and (claim.run_id, claim.digest) == (run_id, digest)
+
+
+def remove(name: str, run_id: str, digest: str, *, keeps_folder: bool = False) -> None:
     """`_SUCCESS` goes first and the claim last, so that this can be repeated after any crash."""
     place = places.open_place(name)
     claim = places.read_claim(place)
@@ -35,11 +41,8 @@ def remove(name: str, run_id: str, digest: str) -> None:
         crash_point("while-deleting-output")
         in_parallel(place.remove, ours)
         place.remove(CLAIM)
-    for folder in (
-        []
-        if is_object_url(name)
-        else [*{Path(name, file).parent for file in ours if "/" in file}, Path(name)]
-    ):
+    folders = [*{Path(name, file).parent for file in ours if "/" in file}, *[Path(name)] * (not keeps_folder)]
+    for folder in [] if is_object_url(name) else folders:
         with suppress(OSError):  # It has somebody's files.
             folder.rmdir()
 

@@ -82,11 +82,14 @@ def is_in_sight(place: str, stamp: Stamp) -> bool:
 
 
 def around(place: str, stamp: Stamp | None = None) -> tuple[str, ...]:
-    """The signs of a folder, and of those above it on its volume: as it was stamped, or else as we see it."""
-    if is_object_url(place):
-        return ()
-    if stamp:
+    """The signs of a folder, and of those above it on its volume: as it was stamped, or else as we see it.
+
+    A bucket has that of its server's address.
+    """
+    if stamp and _WAS_DOWN not in stamp.signs:
         return stamp.signs
+    if is_object_url(place):
+        return (_address(),)
     with suppress(OSError):
         found = _folders_around(Path(place))
         return tuple(_identity(each) for each in found if each.stat().st_dev == found[0].stat().st_dev)

@@ -2,8 +2,10 @@
 
 outputs    the catalog's record of each writer, which says what is live
 nightly    the names of those that graphquilt.toml asks of every night, and the deletion of old ones
+owners     whose those are, so that no copy of a home deletes them
 writer     the one way to write an output, whoever performs its tasks
 rollbacks  how a rollback names a run's outputs, and stops the unfinished ones
+erasures   how an output is written again if nodes are erased meanwhile
 readers    the writer of a client that asks no leader, and may be unable to record itself
 restores   how a copy of a catalog allows for the writers that outlast the original
 records    the exports that were asked of a leader

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Final, get_args
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places, stamps
 from graphquilt.published.export.options import ExportOptions, TableInputs, TableReport
-from graphquilt.runs.exporting import exporter
+from graphquilt.runs.exporting import erasures, exporter
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import (
     OPEN,
@@ -112,6 +112,27 @@ class ExportClient:
 
     def wait(self, export: ExportRecord) -> ExportStatus:
         """Return how the export stands once it has ended, or at once if its run ended unpublished."""
+
+        def once() -> ExportStatus:
+            nonlocal export
+            ended = self._wait(export)
+            if ended.state != "refused" or erasures.ERASED_MEANWHILE not in (ended.reason or ""):
+                return ended
+            place, facts = export.options.place, self._run_of(export).facts
+            if not (facts and _sees_place(export)):
+                return ended
+            self._say(f"{place} is written again, because {erasures.ERASED_MEANWHILE}")
+            patiently(partial(erasures.take_back, Outputs(self._ledger), place, export.run_id, facts.digest))
+            anew = {"state": "waiting", "reason": None, "client_has_claimed": False, "requested": time.time()}
+            export = export.model_copy(update=anew).stamped()
+            raise erasures.ErasedMeanwhileError
+
+        def ask_again() -> None:
+            patiently(partial(self._exports.put, export))
+
+        return erasures.again_if_erased(self._ledger.catalog, once, ask_again)
+
+    def _wait(self, export: ExportRecord) -> ExportStatus:
         run = self._run_of(export)
         if export.state == "complete" or not export.is_due(run):
             return export.status(run)
@@ -157,8 +178,11 @@ class ExportClient:
                 return latest.model_copy(update={"reason": "the fleet has not taken it up"})
             elif now - max(attended, helped) > UNATTENDED_SECONDS:
                 self._say_alone(export, "no worker has taken it up")
-                with suppress(UnavailableError, places.OutOfReachError, NotDueError):
-                    return self._record(export, self._write(export, run))
+                try:
+                    with suppress(UnavailableError, places.OutOfReachError, NotDueError):
+                        return self._record(export, self._write(export, run))
+                except erasures.ErasedMeanwhileError as error:
+                    return self._record(export, exporter.failure(error))
                 helped = time.monotonic()
             time.sleep(POLL_SECONDS)
 

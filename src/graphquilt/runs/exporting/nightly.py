@@ -6,8 +6,10 @@ A deletion is first committed, on condition that no other run has become current
 deleted, and what is half deleted is never live.
 """
 
+import math
 import time
 from contextlib import suppress
+from itertools import dropwhile
 from typing import Final, NamedTuple
 
 from pydantic import ValidationError
@@ -16,8 +18,9 @@ from graphquilt import children
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
-from graphquilt.published.export import places, removal
+from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import Kind
+from graphquilt.runs.exporting import owners
 from graphquilt.runs.exporting.outputs import (
     NIGHTLY,
     OUTPUTS,
@@ -26,10 +29,11 @@ from graphquilt.runs.exporting.outputs import (
     Output,
     Outputs,
     nightly_key,
+    with_the_outdated,
 )
-from graphquilt.runs.ledger import CURRENT, RESTORED_ELSEWHERE, Ledger
+from graphquilt.runs.ledger import CURRENT, Ledger
 from graphquilt.runs.records import RunRecord
-from graphquilt.storage.catalog import ABSENT, value_of
+from graphquilt.storage.catalog import ABSENT
 
 _ANOTHER: Final = "another home"
 _TRIES: Final = 3
@@ -40,9 +44,9 @@ class Named(Output):
     """Its `writer` is whoever has begun to delete it."""
 
     order: float
-    """When its run was submitted. A restore would take the catalog's own counter back."""
+    """Its place among these records. A restore would take the catalog's own counter back."""
     owner: str
-    """The home that asked for it. A copy of that has the same records, and must not delete its files."""
+    """The home that asked for it: see `owners`."""
     work: str = ""
     """Where groups have their table of suspects, which stays if their writer is killed."""
 
@@ -53,6 +57,12 @@ class Named(Output):
         return is_another and is_recent and not children.has_ended(self.writer)
 
 
+class Pruned(NamedTuple):
+    deleted: list[str]
+    spared: dict[str, str]
+    """The old places that may still have files, each with the reason why it stays."""
+
+
 class _Stored(NamedTuple):
     named: Named
     revision: int
@@ -60,7 +70,7 @@ class _Stored(NamedTuple):
 
 def listed(ledger: Ledger) -> list[Listed]:
     """Like `Outputs.listed`, under these names, and with those that no writer has begun."""
-    wanted = {(each.place, each.space): each for each, _ in _all(ledger).values()}
+    wanted = by_place(ledger)
     outputs = Outputs(ledger)
     found, runs = outputs.listed(), outputs.runs()
     rows = []
@@ -69,7 +79,13 @@ def listed(ledger: Ledger) -> list[Listed]:
             output = output.model_copy(update={"name": named.name, "with_run": True})
         rows.append(Listed(output, run))
     begun = {(each.output.place, each.output.space) for each in found}
-    return rows + [Listed(each, runs.get(each.space)) for key, each in wanted.items() if key not in begun]
+    rows += (Listed(each, runs.get(each.space)) for key, each in wanted.items() if key not in begun)
+    return with_the_outdated(rows, ledger.catalog)
+
+
+def by_place(ledger: Ledger) -> dict[tuple[str, str], Named]:
+    """And by space."""
+    return {(each.place, each.space): each for each, _ in _all(ledger).values()}
 
 
 def _all(ledger: Ledger) -> dict[str, _Stored]:
@@ -84,8 +100,7 @@ class Nightly:
     def __init__(self, home: Home, ledger: Ledger) -> None:
         self._ledger = ledger
         self._catalog = ledger.catalog
-        # A cluster's home is a folder on each of its clients.
-        self._owner = value_of(ledger.catalog, RESTORED_ELSEWHERE).decode() if home.cluster else home.location
+        self._owner = owners.own(home, ledger.catalog)
 
     def begin(self, name: str, kind: Kind, place: str, run: RunRecord, work: str) -> None:
         """Before the place is touched. Whatever an earlier try has left of a deletion is deleted first."""
@@ -100,7 +115,7 @@ class Nightly:
             with_run=True,
             state="waiting",
             changed=time.time(),
-            order=run.snapshot_cost.started,
+            order=self._order_of(run),
             owner=self._owner,
             work=work,
         )
@@ -115,6 +130,17 @@ class Nightly:
                 named = named.model_copy(update={"owner": self._owner_of(place, run)})
                 put = {key: named.model_dump_json().encode()}
                 self._catalog.commit(expect={key: earlier.revision if earlier else ABSENT}, put=put)
+
+    def _order_of(self, run: RunRecord) -> float:
+        """Above all others, unless later nights have theirs already."""
+        known = [named for named, _ in _all(self._ledger).values()]
+        if own := [each.order for each in known if each.space == run.space]:
+            return min(own)
+        after = set(dropwhile(run.id.__ne__, self._ledger.succession())) - {run.id}
+        spaces = {each.space for each in self._ledger.runs() if each.order > run.order and each.rolled_back}
+        if later := [each.order for each in known if each.run_id in after or each.space in spaces]:
+            return math.nextafter(min(later), -math.inf)
+        return max((each.order for each in known), default=0) + 1
 
     def _owner_of(self, place: str, run: RunRecord) -> str:
         """Another home may have made the same run, to the bit. Its export stays its own."""
@@ -134,11 +160,11 @@ class Nightly:
                 self._delete(key, stored, expect={})
 
     def clear(self, place: str, run: RunRecord) -> bool:
-        """Delete what an unfinished try of ours has left. Returns whether that is what the place had."""
+        """Delete what an unfinished or outdated try of ours has left. Returns whether the place had that."""
         stored = _all(self._ledger).get(key := nightly_key(run.space, place))
-        there = Outputs(self._ledger).recorded(place)
+        there = [each for each, _ in listed(self._ledger) if each.place == place and each.state != "waiting"]
         is_ours = stored is not None and stored.named.owner == self._owner
-        is_live = any(each.output.state == "complete" for each in there) and removal.is_complete(place)
+        is_live = any(each.state in ("complete", "replaced") for each in there) and removal.is_complete(place)
         if not (stored and is_ours and (there or stored.named.work)) or is_live:
             return False
         if not self._delete(key, stored, expect={}):
@@ -148,34 +174,44 @@ class Nightly:
             )
         return True
 
-    def prune(self, name: str, keep: int) -> list[str]:
-        """Delete all that are older than the last so many live ones, and return their places."""
+    def prune(self, name: str, keep: int) -> Pruned:
+        """Delete all that are older than the last so many live ones."""
         current, pointer = self._ledger.pointer()
-        own = [
-            (key, stored)
-            for key, stored in _all(self._ledger).items()
-            if (stored.named.name, stored.named.owner) == (name, self._owner)
-        ]
-        live = {(each.output.place, each.output.space) for each in listed(self._ledger) if each.is_live}
-        orders = sorted({named.order for _, (named, _) in own if (named.place, named.space) in live})
-        oldest = orders[-keep] if len(orders) >= keep else 0
+        named = {key: stored for key, stored in _all(self._ledger).items() if stored.named.name == name}
+        live = {(each.output.place, each.output.space) for each in listed(self._ledger) if each.stands}
+        orders = sorted({each.order for each, _ in named.values() if (each.place, each.space) in live})
+        oldest = orders[-keep] if len(orders) >= keep else -math.inf
         old = {
             key: stored
-            for key, stored in own
+            for key, stored in named.items()
             if stored.named.order < oldest or stored.named.writer
             if current and stored.named.space != current.record.space and not stored.named.is_being_deleted
         }
         # A night that is made again after a restore may have taken over the same files.
-        wanted = {named.place for key, (named, _) in _all(self._ledger).items() if key not in old}
-        return [
-            stored.named.place
-            for key, stored in old.items()
-            if stored.named.place not in wanted
-            if removal.is_in_sight(stored.named.place, stored.named.run_id)
-            if any(self._delete(key, stored, expect={CURRENT: pointer}) for _ in range(_TRIES))
-        ]
+        wanted = {each.place for key, (each, _) in _all(self._ledger).items() if key not in old}
+        pruned = Pruned([], {})
+        for key, stored in old.items():
+            place = stored.named.place
+            if place in wanted:
+                continue
+            if stored.named.owner != self._owner:
+                with suppress(GraphquiltError):  # We may have no rights there.
+                    if removal.has_files_of(place, stored.named.run_id, stored.named.digest):
+                        pruned.spared[place] = "it is not shown to be this home's, and not its original's"
+            elif all(each.is_written_off for each in self._writers(stored.named)):
+                self._catalog.commit(expect={key: stored.revision}, delete=[key])
+            elif not any(each.is_in_sight() for each in self._writers(stored.named)):
+                pruned.spared[place] = "this machine does not see where it was written"
+            elif any(self._delete(key, stored, expect={CURRENT: pointer}) for _ in range(_TRIES)):
+                pruned.deleted.append(place)
+        return pruned
+
+    def _writers(self, named: Named) -> list[Output]:
+        there = [each.output for each in Outputs(self._ledger).recorded(named.place)]
+        return [each for each in there if each.space == named.space] or [named]
 
     def _delete(self, key: str, stored: _Stored, expect: dict[str, int]) -> bool:
+        """What another machine's disk has at that path keeps its record."""
         named = stored.named
         if named.is_being_deleted:
             raise GraphquiltError(f"another command is deleting {named.place}")
@@ -184,11 +220,12 @@ class Nightly:
             each.output.is_unfinished and each.output.keeps_its_place for each in there
         ):
             return False
-        deleted = {"state": "deleted", "name": named.name, "writes_directly": False}
+        around = stamps.around(named.place)
+        deleted = {"state": "deleted", "name": named.name, "writes_directly": False, "around": around}
         changed = {
             each.key: each.output.model_copy(update=deleted)
             for each in there
-            if each.output.space == named.space
+            if each.output.space == named.space and each.output.is_in_sight()
         }
         changed[key] = named.model_copy(update={"writer": children.own_name(), "changed": time.time()})
         revision = self._catalog.commit(

@@ -8,6 +8,7 @@ deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might stil
 
 import socket
 import time
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
@@ -16,30 +17,41 @@ from pydantic import Field, ValidationError
 
 from graphquilt import children
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.inputs.erased import ERASED
-from graphquilt.published.export import places, stamps
+from graphquilt.inputs.erased import ERASED, Erased
+from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import ExportOptions, Kind
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.runs.exporting.records import ExportRecord, Exports, hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, Step
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT
+from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.catalog.versions import MENDED
 from graphquilt.storage.object_stores import is_object_url
 from graphquilt.upgrade.records import ECHO
 
 OutputState: TypeAlias = Literal[
-    "waiting", "writing", "marking", "complete", "stopped", "deleted", "replaced"
+    "waiting", "writing", "marking", "complete", "stopped", "deleted", "replaced", "outdated"
 ]
 """A writer cannot go from writing to marking once its run is rolled back. After that, only its place can
-stop it. The first and the last state are never stored."""
+stop it. The first state and the last two are never stored."""
 
 OUTPUTS: Final = "outputs/"
 NIGHTLY: Final = "nightly/"
 _DELIVERIES: Final = "deliveries/"
 _NOTES: Final = f"{ERASED}-places/"
-_NOTED: Final = {"name", "kind", "run_id", "space", "place", "state", "erased", "forgotten", "around"}
+_NOTED: Final = {
+    "name",
+    "kind",
+    "run_id",
+    "space",
+    "place",
+    "state",
+    "erased",
+    "forgotten",
+    "around",
+    "is_written_off",
+}
 OF_WRITERS: Final = (OUTPUTS, _DELIVERIES)
 REMEMBERED: Final = 500
 """So many finished outputs of deleted runs keep their records. Of the others a note is left."""
@@ -63,6 +75,8 @@ class Output(Frozen):
     newest_edge: str | None = None
     erased: str = ""
     """The digest of a list of erased nodes, of which its files have no id."""
+    removes: str = Field(default="", exclude_if=lambda digest: not digest)
+    """That of a longer list, whose further ids an export of changes has as removed."""
     forgotten: str = ""
     """Likewise, of which they have no trace either."""
     around: tuple[str, ...] = ()
@@ -84,7 +98,9 @@ class Output(Frozen):
     run_was_held: bool = False
     """Whether its run was still waiting for `promote` when retention deleted it."""
     run_has_expired: bool = False
-    """Whether retention has deleted its run, which had not been rolled back."""
+    """Whether retention has deleted its run, which no rollback or restore has left."""
+    is_written_off: bool = Field(default=False, exclude_if=lambda given: not given)
+    """Whether an operator has said that it is gone, where no machine could see that."""
 
     @classmethod
     def of(cls, export: ExportRecord, **fields: object) -> Self:
@@ -109,6 +125,15 @@ class Output(Frozen):
         return (self.place, self.run_id) == (other.place, other.run_id) and is_alike
 
     @property
+    def obeyed(self) -> str:
+        """The digest of the list of erased nodes when it was written."""
+        return self.removes or self.erased
+
+    @property
+    def night(self) -> str:
+        return self.step.night if self.step else self.run_id
+
+    @property
     def is_unfinished(self) -> bool:
         return self.state in ("writing", "marking")
 
@@ -124,6 +149,19 @@ class Output(Frozen):
     @property
     def is_elsewhere(self) -> bool:
         return stamps.is_elsewhere(self.place, self.around)
+
+    def is_in_sight(self) -> bool:
+        """Whether this machine sees its very claim, or where that was. Only then can it see the files go."""
+        if self.claimed and places.open_place(self.place).time_of(places.CLAIM) == self.claimed:
+            return True
+        return removal.is_in_sight(self.place, self.run_id) and not self.is_elsewhere
+
+    def shares_a_disk_with(self, other: "Output") -> bool:
+        """Given that they have one path. Two machines may each have a disk of their own there."""
+        is_one_claim = self.claimed > 0 and self.claimed == other.claimed
+        return is_one_claim or not (
+            self.around and other.around and set(self.around).isdisjoint(other.around)
+        )
 
     @property
     def keeps_its_place(self) -> bool:
@@ -153,9 +191,46 @@ class Listed(NamedTuple):
     run: RunRecord | None
 
     @property
+    def is_held(self) -> bool:
+        return self.run.awaits_decision if self.run else self.output.run_was_held
+
+    @property
+    def stands(self) -> bool:
+        """Whether it is live, or would be but for an erasure."""
+        is_whole = self.output.state in ("complete", "outdated")
+        return is_whole and not (self.output.is_left(self.run) or self.is_held)
+
+    @property
     def is_live(self) -> bool:
-        is_held = self.run.awaits_decision if self.run else self.output.run_was_held
-        return self.output.state == "complete" and not (self.output.is_left(self.run) or is_held)
+        return self.stands and self.output.state == "complete"
+
+
+def with_the_outdated(listed: list[Listed], catalog: Catalog) -> list[Listed]:
+    """Once a loader may have dropped an erased node, it is offered nothing that would bring that back.
+
+    A loader goes by one name, and may go to any other once a rollback or a restore has left its run.
+    """
+    if len({each.output.obeyed for each in listed}) < 2:
+        return listed
+    erased, dropped = Erased.read(catalog), Counter[str]()
+
+    def feed(output: Output) -> str:
+        return "vectors" if output.name == "changes" else output.name
+
+    for each in listed:
+        if each.output.state in ("complete", "deleted", "replaced") and not each.is_held:
+            name = "" if each.output.is_left(each.run) else feed(each.output)
+            dropped[name] = max(dropped[name], erased.count_at(each.output.obeyed))
+
+    def shown(output: Output) -> Output:
+        is_behind = erased.count_at(output.obeyed) < max(dropped[""], dropped[feed(output)])
+        return (
+            output.model_copy(update={"state": "outdated"})
+            if is_behind and output.state == "complete"
+            else output
+        )
+
+    return [each._replace(output=shown(each.output)) for each in listed]
 
 
 def latest_of(listed: list[Listed], name: str, run: RunRecord) -> Listed | None:
@@ -240,6 +315,10 @@ class Outputs:
 
         return [Listed(shown(each), self.run_of(each, runs)) for each in outputs]
 
+    def is_up_to_date(self, output: Output) -> bool:
+        """Whether nothing has been erased since it was begun."""
+        return Erased.read(self._catalog).digest == output.obeyed
+
     def as_meant(self, export: ExportRecord, *, is_rolled_back: bool) -> ExportRecord:
         """Whoever opens a run that has been rolled back means that one, and a reader stays on its vectors.
 
@@ -288,7 +367,7 @@ class Outputs:
 
     def note(self, output: Output, *, of_this_machine: bool = False) -> None:
         """An earlier note stays, since its files may too. Only a follower answers for all in its folder."""
-        put = _note(output, f"/{hashed(socket.gethostname())}" * of_this_machine)
+        put = _note(output, f"/{hashed(socket.gethostname())}" if of_this_machine else "")
         while of_this_machine and (found := self._catalog.get(key := min(put))):
             if self._catalog.commit(expect={key: found.revision}, put=put):
                 return
@@ -303,9 +382,11 @@ class Outputs:
         count = 0
         for each in self.recorded(place) + self.noted(place):
             output = each.output
-            if output.is_unfinished or output.is_unstoppable or output.is_elsewhere:
+            is_unseen = not (output.is_written_off or _is_plain_to_see(output))
+            if output.is_unfinished or output.is_unstoppable or is_unseen:
                 state = "stopped" if output.is_unfinished else output.state
-                self.change(each, state=state, has_uploaded=False, writes_directly=False, around=())
+                given_up = {"is_written_off": True} if is_unseen else {}
+                self.change(each, state=state, has_uploaded=False, writes_directly=False, **given_up)
                 count += 1
         return count
 
@@ -336,8 +417,17 @@ class Outputs:
         self.drop(old, may_have_files=True)
 
 
+def _is_plain_to_see(output: Output) -> bool:
+    """Whether this machine can tell that its files are there, or that they are not."""
+    with suppress(GraphquiltError):
+        place = places.open_place(output.place)
+        return output.is_in_sight() and (not output.name or place.has(places.CLAIM) or not place.sizes())
+    return False
+
+
 def _note(output: Output, suffix: str = "") -> dict[str, bytes]:
     ended = output.model_copy(update={"state": "stopped"})
+    suffix = suffix or "".join(f"/{sign}" for sign in output.around[-1:])  # Each disk has its own.
     return {_NOTES + hashed(output.place) + suffix: ended.model_dump_json(include=_NOTED).encode()}
 
 

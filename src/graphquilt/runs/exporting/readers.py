@@ -5,20 +5,20 @@ replaced. Such a client looks before and after it marks, and takes a late mark b
 """
 
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import TypeVar
 
 from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
 from graphquilt.home import Home
 from graphquilt.inputs.erased import Erased
-from graphquilt.published.export import places
+from graphquilt.published.export import places, removal
 from graphquilt.published.export.options import ExportOptions, TableInputs
 from graphquilt.published.export.stamps import Stamp
 from graphquilt.published.export.tasks import Finish, Given, PerformAll, Written
-from graphquilt.runs.exporting import rollbacks
+from graphquilt.runs.exporting import erasures, rollbacks
 from graphquilt.runs.exporting.outputs import Outputs
-from graphquilt.runs.exporting.records import ExportRecord, NotDueError, too_late
+from graphquilt.runs.exporting.records import ExportRecord, NotDueError, rolled_back, too_late
 from graphquilt.runs.exporting.writer import Exported, Writer
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
@@ -53,13 +53,23 @@ class ReadersWriter(Writer):
         super().__init__(ledger, blobs, export, run, erased, perform_all)
         self._home = home
         self._has_begun = False
+        self._is_marking = False
         self._is_a_read = False
-        """A reader stays on its run. So vectors that cannot be recorded are written all the same."""
+        """Vectors that cannot be recorded are written all the same, and look at the catalog only to mark."""
 
     def write(
         self, *, given: Given | None = None, may_claim: bool = True, stamp: Stamp | None = None
     ) -> Exported:
-        exported = super().write(given=given, may_claim=may_claim, stamp=stamp)
+        place = self._output.place
+        was_complete = patiently(partial(removal.is_complete, place))
+        try:
+            exported = super().write(given=given, may_claim=may_claim, stamp=stamp)
+        except erasures.ErasedMeanwhileError as error:
+            if was_complete or self._output.has_uploaded:
+                raise erasures.not_taken_back(place) from error
+            if self._output.claimed:
+                patiently(partial(erasures.take_back, self._outputs, place, self._run.id, self._claim.digest))
+            raise
         if self.was_late:
             raise too_late(self._output.place)
         return exported
@@ -82,9 +92,11 @@ class ReadersWriter(Writer):
         is_vectors = self._output.kind == "vectors"
         if is_vectors and self._home.cluster and not self._home.credentials.is_node:
             self.is_recorded, self._is_a_read = False, True
+            with suppress(UnavailableError), self._any_ledger() as ledger:
+                self._export = self._as_meant(ledger)
         try:
             if not self._is_a_read:
-                self._export = self._patiently(self._as_meant)
+                self._export = self._patiently(partial(self._as_meant, self._ledger))
                 self._output = self._output.model_copy(update={"after_rollback": self._export.after_rollback})
             super()._begin()
         except AccessDeniedError:
@@ -95,11 +107,12 @@ class ReadersWriter(Writer):
             self.is_recorded, self._is_a_read = False, True
             self._patiently(self._require_free)
             with self._present_ledger() as ledger, suppress(AccessDeniedError, NotWrittenError):
+                self._export = patiently(partial(self._as_meant, ledger))
                 patiently(partial(Outputs(ledger).note, self._output))
         self._has_begun = True
 
-    def _as_meant(self) -> ExportRecord:
-        return self._outputs.as_meant(self._export, is_rolled_back=self._is_rolled_back(self._ledger))
+    def _as_meant(self, ledger: Ledger) -> ExportRecord:
+        return Outputs(ledger).as_meant(self._export, is_rolled_back=self._is_rolled_back(ledger))
 
     def _require_free(self) -> None:
         if self._is_a_read and not is_object_url(self._output.place):
@@ -111,10 +124,26 @@ class ReadersWriter(Writer):
                 Outputs(ledger).require_free(self._export.options, self._run.id, self._claim.digest)
 
     def _conditions(self) -> dict[str, int]:
-        """If the catalog has lost the run, no rollback can leave it."""
-        with suppress(UnknownRunError):
-            return {} if self._is_a_read else super()._conditions()
+        """If the catalog has lost the run, no rollback can leave it. A read does not wait for the catalog."""
+        if not self._is_a_read:
+            with suppress(UnknownRunError):
+                return super()._conditions()
+            return self._lacks_the_erased()
+        if self._is_marking:
+            with suppress(UnavailableError), self._any_ledger() as ledger:
+                if self._is_rolled_back(ledger) and not self._export.after_rollback:
+                    raise rolled_back(self._run.id)
+                self._lacks_the_erased(ledger)
         return {}
+
+    def _make_live(self) -> None:
+        """One that has nothing to commit has had its last look, just after the mark."""
+        if not self._is_a_read:
+            super()._make_live()
+
+    def _mark(self, sizes: dict[str, int | None]) -> int:
+        self._is_marking = True
+        return super()._mark(sizes)
 
     def _try_mark(self, finish: Finish) -> Written:
         place = places.open_place(self._output.place)
@@ -149,16 +178,24 @@ class ReadersWriter(Writer):
                 f"Delete its {places.SUCCESS} yourself, since we could not: {error}"
             ) from error
 
-    def _give_up(self) -> None:
+    def _give_up(self, *, has_no_mark_under_way: bool) -> None:
         """Unlike a leader, we can reach the place, and stop our own mark."""
-        if (found := self._own_record()) and found.output.state == "marking":
+        if not has_no_mark_under_way and (found := self._own_record()) and found.output.state == "marking":
             rollbacks.stop(self._outputs, found)
-        super()._give_up()
+        super()._give_up(has_no_mark_under_way=has_no_mark_under_way)
 
     def _is_rolled_back(self, ledger: Ledger) -> bool:
         with suppress(UnknownRunError):
             return ledger.find_again(self._run.id, self._run.space, self._run.step).record.rolled_back
         return False
+
+    def _any_ledger(self) -> AbstractContextManager[Ledger]:
+        """That in which the run was opened, unless a restore has replaced it."""
+        try:
+            self._ledger.pinned()
+        except CatalogReplacedError:
+            return self._present_ledger()
+        return nullcontext(self._ledger)
 
     @contextmanager
     def _present_ledger(self) -> Iterator[Ledger]:

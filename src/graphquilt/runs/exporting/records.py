@@ -117,6 +117,13 @@ class ExportRecord(ExportStatus):
         return ExportStatus.model_validate(fields, extra="ignore")
 
 
+def rolled_back(run_id: str) -> NotDueError:
+    return NotDueError(
+        f"run {run_id} was rolled back, so nothing more of it is marked complete. "
+        "To have that all the same, ask again for that run by its ID"
+    )
+
+
 def too_late(place: str) -> NotDueError:
     return NotDueError(f"{ROLLED_BACK}, too late to stop its export: do not load {place}")
 

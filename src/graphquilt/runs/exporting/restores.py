@@ -14,6 +14,8 @@ from graphquilt.home import Home
 from graphquilt.inputs.erased import ERASED
 from graphquilt.runs.exporting.outputs import NIGHTLY, OF_WRITERS, OUTPUTS, Output, output_key
 from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord
+from graphquilt.runs.ledger import line_key, run_key
+from graphquilt.runs.records import Line, RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.catalog.commit_log import State
@@ -23,6 +25,7 @@ Record = TypeVar("Record", bound=Frozen)
 OUTLASTING: Final = (*OF_WRITERS, NIGHTLY, ERASED)
 """A restore takes these keys from the catalog that it replaces, since it undoes nothing that they tell of."""
 _REPLACED: Final = "writers-of/"
+_LINES: Final = "line/"
 
 
 def in_doubt(values: Mapping[str, bytes]) -> dict[str, bytes]:
@@ -40,6 +43,38 @@ def in_doubt(values: Mapping[str, bytes]) -> dict[str, bytes]:
         if not (is_over or export.options.is_for_suspects):
             put[output_key(doubted.asked)] = doubted
     return {key: output.model_dump_json().encode() for key, output in put.items()}
+
+
+def settled(copy: Mapping[str, bytes], replaced: Mapping[str, bytes]) -> dict[str, bytes]:
+    """What to put in a copy that replaces a catalog, so that nothing which only that had passes for its own.
+
+    Only the copy can say that a run which it lacks has expired, and is not lost. And its nights' lines take
+    a turn, as by a rollback, since a lost step may be made again under the same ID.
+    """
+    own = _parsed(copy, OUTPUTS, Output)
+    expired = {each.space for each in own.values() if each.run_has_expired}
+    whole = {(each.place, each.claimed) for each in own.values() if each.state in ("complete", "deleted")}
+    put: dict[str, Frozen] = {}
+    for key, taken in _parsed(replaced, OUTPUTS, Output).items():
+        later = max(taken, own.get(key, taken), key=_progress)
+        fields: dict[str, object] = {
+            "run_has_expired": own[key].run_has_expired if key in own else taken.space in expired
+        }
+        if key not in own and taken.is_unfinished and (taken.place, taken.claimed) in whole:
+            fields["state"] = "stopped"  # A twin has finished it, and has replaced its record.
+        if (later := later.model_copy(update=fields)) != taken:
+            put[key] = later
+    ours, theirs = (_parsed(values, _LINES, Line) for values in (copy, replaced))
+    for night in _parsed(copy, run_key(""), RunRecord).values():
+        if night.state == "published":
+            line, other = (lines.get(line_key(night), Line()) for lines in (ours, theirs))
+            put[line_key(night)] = line.model_copy(update={"turns": max(line.turns, other.turns) + 1})
+    return {key: each.model_dump_json().encode() for key, each in put.items()}
+
+
+def _progress(output: Output) -> tuple[bool, bool, float, bool]:
+    """Of two records of one writer. The copy's may be the later, as in a standby that is restored again."""
+    return output.state == "deleted", output.state == "complete", output.changed, output.state == "stopped"
 
 
 def in_a_copy(values: Mapping[str, bytes], reason: str) -> dict[str, bytes]:
@@ -66,20 +101,18 @@ def before_the_switch(copy: State, replaced: Home) -> None:
     for key in [key for key in copy.entries if key.startswith(_REPLACED)]:
         del copy.entries[key]
     note = _REPLACED + replaced.generation
+    own, theirs = {key: entry.value for key, entry in copy.entries.items()}, {}
     try:
         last = replaced.storage.peek()
     except GraphquiltError:
         taken = {note: b"0"}
     else:
-        taken = {
-            key: entry.value
-            for key, entry in last.entries.items()
-            if key.startswith((*OUTLASTING, _REPLACED))
-        }
+        theirs = {key: entry.value for key, entry in last.entries.items()}
+        taken = {key: value for key, value in theirs.items() if key.startswith((*OUTLASTING, _REPLACED))}
         if last.revision != ABSENT:
             taken[note] = str(last.revision).encode()
-    values = {key: entry.value for key, entry in copy.entries.items()} | taken
-    taken |= in_a_copy(values, "the home was copied by a backup or a restore")
+    taken |= settled(own, theirs)
+    taken |= in_a_copy(own | taken, "the home was copied by a backup or a restore")
     copy.entries |= {key: Entry(value, copy.revision) for key, value in taken.items()}
 
 
@@ -95,4 +128,5 @@ def after_the_switch(home: Home, catalog: Catalog) -> None:
                 if key.startswith(OUTLASTING) and entry.revision > int(known.value)
             }
         if late:
+            late |= settled({key: entry.value for key, entry in catalog.scan(OUTPUTS).items()}, late)
             catalog.commit(expect={note: known.revision}, put=late | in_doubt(late), delete=[note])

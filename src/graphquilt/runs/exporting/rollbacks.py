@@ -1,8 +1,8 @@
 """Once a rollback has succeeded, no writer marks an output of a run that it left, however long it sleeps."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from functools import partial
-from typing import Final
+from typing import Final, NamedTuple, Self
 
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.published.export import places, stamps
@@ -11,6 +11,22 @@ from graphquilt.runs.ledger import ROLLBACK, Ledger
 from graphquilt.runs.patience import patiently
 
 PATIENCE_SECONDS: Final = 30.0
+
+
+class Before(NamedTuple):
+    """The nights that a rollback may leave. One that is repeated names again all that are rolled back."""
+
+    succession: list[str]
+    kept: set[str]
+    is_repeat: bool
+
+    @classmethod
+    def of(cls, ledger: Ledger, target: str | None = None) -> Self:
+        succession = ledger.succession()
+        is_repeat = [target] == succession[-1:]
+        return cls(
+            succession, {run.id for run in ledger.runs() if is_repeat or not run.rolled_back}, is_repeat
+        )
 
 
 def refuse_unfinished_rollback(ledger: Ledger) -> None:
@@ -28,11 +44,12 @@ def refuse_unfinished_rollback(ledger: Ledger) -> None:
             )
 
 
-def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: Callable[[str], None]) -> None:
-    """After a rollback to `current`. The outputs of the runs that were `kept` until then are named."""
+def stop_rolled_back(ledger: Ledger, current: str, before: Before, say: Callable[[str], None]) -> None:
+    """After a rollback to `current`. The outputs of the runs that it has left are named."""
     outputs = Outputs(ledger)
     failures = []
     try:
+        deleted = patiently(partial(_leave_deleted_runs, ledger, before), PATIENCE_SECONDS)
         for each in patiently(partial(_to_be_stopped, outputs), PATIENCE_SECONDS):
             try:
                 patiently(partial(stop, outputs, each), PATIENCE_SECONDS)
@@ -40,7 +57,8 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
                 place, run_id = each.output.place, each.output.run_id
                 failures.append(f"{place} may yet be marked as the export of run {run_id} ({error})")
         for output, run in patiently(outputs.listed, PATIENCE_SECONDS):
-            if run and run.rolled_back and run.night in kept and output.state not in ("replaced", "deleted"):
+            is_left = (run.rolled_back and run.night in before.kept) if run else output.space in deleted
+            if is_left and output.state not in ("replaced", "deleted"):
                 say(_fate(output))
     except UnavailableError as error:
         failures.append(f"an export may yet be marked ({error})")
@@ -52,9 +70,30 @@ def stop_rolled_back(ledger: Ledger, current: str, kept: Collection[str], say: C
         )
 
 
+def _leave_deleted_runs(ledger: Ledger, before: Before) -> set[str]:
+    """Such a run has no record to say that it is rolled back, so its outputs must. Returns those to name."""
+    outputs, succession = Outputs(ledger), ledger.succession()
+    orders = {each: run.data_order or run.input_order for each, run in ledger.past().items() if run.published}
+    orders |= {run.id: run.order for run in ledger.runs()}
+    newest = max((orders.get(each, 0) for each in succession), default=0)
+    later = {each for each, order in orders.items() if order > newest}  # An earlier try may have been killed.
+    left = later.union(before.succession).difference(succession)
+    named: set[str] = set()
+    while True:
+        recorded, spaces = outputs.recorded(), ledger.spaces()
+        found = [each for each in recorded if each.output.night in left and each.output.space not in spaces]
+        named.update(each.output.space for each in found if each.output.run_has_expired or before.is_repeat)
+        if not (live := [each for each in found if each.output.run_has_expired]):
+            return named
+        for each in live:
+            outputs.change(each, run_has_expired=False)
+
+
 def stop(outputs: Outputs, found: Recorded) -> None:
-    if found.output.state == "marking" and (claimed := _stop_marking(found.output)):
-        outputs.change(found, state="complete", claimed=claimed, has_uploaded=found.output.leaves_an_upload)
+    claimed = _stop_marking(found.output) if found.output.state == "marking" else 0
+    if claimed:
+        state = "complete" if outputs.is_up_to_date(found.output) else "stopped"
+        outputs.change(found, state=state, claimed=claimed, has_uploaded=found.output.leaves_an_upload)
     else:
         outputs.change(found, state="stopped")
 
@@ -79,7 +118,7 @@ def _stop_marking(output: Output) -> int:
 
 
 def _fate(output: Output) -> str:
-    if output.state == "complete":
+    if output.state in ("complete", "outdated"):
         return f"warning: run {output.run_id} had already been exported to {output.place} ({output.name})"
     news = "is unfinished" if output.is_unfinished else "will not be finished"
     return f"the output of run {output.run_id} to {output.place} ({output.name}) {news}"

@@ -1,7 +1,8 @@
 """The one way to write an output: record it, claim its place, write the files, mark it, and make it live.
 
 Each commit is on condition that the run is not rolled back. A writer drafts `_SUCCESS`, and then commits that
-it is marking. So a rollback either comes first, or knows of the draft, and deletes it.
+it is marking. So a rollback either comes first, or knows of the draft, and deletes it. Each is also on
+condition that none of its nodes has been erased: see `erasures`.
 """
 
 import secrets
@@ -28,8 +29,9 @@ from graphquilt.published.export.tasks import Action, ExportTask, Finish, Given,
 from graphquilt.published.format import Manifest
 from graphquilt.published.overlay import read_contents
 from graphquilt.runs import forgetting
+from graphquilt.runs.exporting.erasures import ErasedMeanwhileError
 from graphquilt.runs.exporting.outputs import Output, Outputs, Recorded, output_key
-from graphquilt.runs.exporting.records import ExportRecord, NotDueError
+from graphquilt.runs.exporting.records import ExportRecord, NotDueError, rolled_back
 from graphquilt.runs.ledger import Ledger, run_key
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
@@ -69,6 +71,7 @@ class Writer:
         self._perform_all = perform_all
         self._manifest = run.contents
         axes = run.axes_from.digest if run.axes_from else ""
+        self._erased = self._erased_now = erased
         self._hidden = erased.since(run.spec.snapshot.erased)
         lacked, known = since.erased if (since := export.options.changed_since) else ("", erased.digest)
         self._unseen = erased.until(known).since(lacked) if since else Erased()
@@ -83,6 +86,7 @@ class Writer:
             digest=run.facts.digest,
             forgot=run.forgot,
             erased=known,
+            removes="" if known == erased.digest else erased.digest,
             forgotten=forgetting.forgotten(run),
             writer=children.own_name(),
             **run.dates,
@@ -114,11 +118,15 @@ class Writer:
             sizes: dict[str, int | None] = dict.fromkeys(table.names if table else ())
             sizes |= {file.name: each.bytes for file, each in zip(files, written, strict=not table)}
             size = self._mark(sizes)
-        except (Exception, KeyboardInterrupt):
+        except (Exception, KeyboardInterrupt) as error:
             with suppress(GraphquiltError):
-                self._give_up()
+                self._give_up(has_no_mark_under_way=isinstance(error, ErasedMeanwhileError))
             raise
-        self._make_live()
+        try:
+            self._make_live()
+        except ErasedMeanwhileError:
+            self._patiently(partial(self._give_up, has_no_mark_under_way=True))
+            raise
         vectors = sum(kind.nodes for kind in formats.chosen_types(contents, claim).values())
         if baseline or table or self._hidden:
             vectors = sum(each.changed for each in written)
@@ -205,11 +213,12 @@ class Writer:
             self._record(state="complete", replacing=is_ended)
         except NotDueError:
             self.was_late = True
-            self._record(state="complete", replacing=is_ended, conditions=dict)
+            self._record(state="complete", replacing=is_ended, conditions=self._lacks_the_erased)
 
-    def _give_up(self) -> None:
+    def _give_up(self, *, has_no_mark_under_way: bool) -> None:
         """A mark that may be on its way stays on record."""
-        if (found := self._own_record()) and found.output.state == "writing":
+        ending = ("writing", "marking") if has_no_mark_under_way else ("writing",)
+        if (found := self._own_record()) and found.output.state in ending:
             if found.output.claimed or found.output.has_uploaded:
                 self._outputs.change(found, state="stopped")
             else:
@@ -223,11 +232,20 @@ class Writer:
         """What a commit must expect. This raises if the output is no longer due."""
         stored = self._ledger.find_again(self._run.id, self._run.space, self._run.step)
         if not self._export.is_due(stored.record):
-            raise NotDueError(
-                f"run {self._run.id} was rolled back, so nothing more of it is marked complete. "
-                "To have that all the same, ask again for that run by its ID"
-            )
-        return {run_key(self._run.night): stored.revision}
+            raise rolled_back(self._run.id)
+        return {run_key(self._run.night): stored.revision} | self._lacks_the_erased()
+
+    def _lacks_the_erased(self, ledger: Ledger | None = None) -> dict[str, int]:
+        """Likewise. The groups that are found among suspects answer for those."""
+        if self._export.options.is_for_suspects:
+            return {}
+        self._erased_now = Erased.read((ledger or self._ledger).catalog, self._erased_now)
+        table = self._claim.table
+        types = (table.type, table.among) if table else self._claim.types
+        erased = self._erased_now.since(self._erased.digest).types
+        if erased.intersection(types or erased):
+            raise ErasedMeanwhileError
+        return self._erased_now.fence
 
     def _record(
         self,
@@ -242,7 +260,7 @@ class Writer:
             expect = (conditions or self._conditions)()
             output = self._output.model_copy(update=fields | {"changed": time.time()})
             if self.is_recorded:
-                twins = self._twins(replacing) if replacing else []
+                twins = self._twins(output, replacing) if replacing else []
                 if any(each.output.leaves_an_upload for each in twins):
                     output = output.model_copy(update={"has_uploaded": True})
                 for field in _INHERITED:
@@ -257,7 +275,14 @@ class Writer:
         while not self._patiently(commit):
             pass
 
-    def _twins(self, is_chosen: Callable[[Output], bool]) -> list[Recorded]:
+    def _twins(self, ours: Output, is_chosen: Callable[[Output], bool]) -> list[Recorded]:
+        """One that has files on another machine's disk keeps its record."""
         others = (each for each in self._outputs.recorded(self._output.place) if each.key != self._key)
-        twins = [each for each in others if self._output.is_twin_of(each.output) and is_chosen(each.output)]
-        return twins[:_TWINS_AT_ONCE]
+        twins = [each for each in others if ours.is_twin_of(each.output) and is_chosen(each.output)]
+        return [
+            each
+            for each in twins
+            if each.output.state == "deleted"
+            or not each.output.claimed
+            or ours.shares_a_disk_with(each.output)
+        ][:_TWINS_AT_ONCE]
