@@ -13,6 +13,8 @@ import pytest
 
 import graphquilt
 from graphquilt.home import DATA_DIR_VARIABLE, Home
+from graphquilt.runs import keepers
+from graphquilt.runs.ledger import Ledger
 from graphquilt.storage.grouping import grouped
 from graphquilt.storage.object_stores import locate
 from tests.engines.stock_dask import StockDask
@@ -95,6 +97,8 @@ def test_a_run_shows_its_steps_disturbs_nobody_and_leaves_nothing(cli, dask, gat
     assert cli.status()["digest"] == DIGEST
     cli.call("verify")
     assert_nothing_is_left(dask)
+    with closing(cli.home.catalog()) as catalog:
+        assert not keepers.of_turns(Ledger(catalog))
 
 
 def test_a_run_leaves_nothing_in_a_workers_temporary_folder(cli, dask, gate, tmp_path):
@@ -301,3 +305,23 @@ def test_repeating_the_command_clears_what_a_driver_that_died_after_publishing_l
     with closing(cli.home.storage.blobs()) as blobs:
         assert not [space for space in blobs.spaces() if space.startswith("directions-")]
     eventually(lambda: not list(dask.folder.rglob("run-*.scratch")))
+
+
+def test_workers_of_the_same_names_do_not_clear_another_clusters(cli, dask, gate, tmp_path):
+    def noted() -> set[str]:
+        with closing(cli.home.catalog()) as catalog:
+            return keepers.of_turns(Ledger(catalog))
+
+    driver = run_until_saved(cli, dask)
+    driver.kill()
+    cli.finish(driver, -signal.SIGKILL)
+    assert len(first := noted()) == len(WORKERS)
+    with closing(StockDask(tmp_path / "second", toy_environment())) as second:
+        start(second)
+        assert "may have its scratch" in " ".join(
+            cli.call("cancel", "a", "--scheduler", second.address, expect=1).split()
+        )
+    assert first <= noted()
+    cli.call("cancel", "a", "--scheduler", dask.address)
+    assert first.isdisjoint(noted())
+    assert not list(dask.folder.rglob("graphquilt-*"))

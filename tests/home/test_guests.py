@@ -24,6 +24,7 @@ from graphquilt.home.config import ScratchSettings
 from graphquilt.home.guest import WorkerStore, guest_blobs, invite
 from graphquilt.runs.ledger import LEADER, Ledger
 from graphquilt.storage.blobs.disk import Disk
+from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.formats import CACHED, CHECKPOINT
 from graphquilt.storage.transport import replicated
 from graphquilt.storage.transport.connections import Timing
@@ -500,3 +501,31 @@ def test_the_scratch_of_a_worker_that_has_gone_is_removed_with_the_others(fleet)
     fleet.leave("gone", remove=False)
     fleet.leave("done")
     assert [name for name, folder in folders.items() if folder.exists()] == ["busy"]
+
+
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_a_worker_that_leaves_deletes_its_scratch_once_a_driver_has_released_it(tmp_path, is_handed_over):
+    store = WorkerStore(invite(Home(tmp_path / "home")), name="w", host="127.0.0.1", default_folder=tmp_path)
+    (store.folder / SCRATCH).mkdir()
+    notice = Notice(store.folder)
+    notice.give_and_wait(unheard_seconds=0)
+    if is_handed_over:
+        notice.release()
+    store.close(remove=False)
+    assert (store.folder / SCRATCH).exists() != is_handed_over
+
+
+def test_the_last_process_of_a_killed_worker_waits_out_the_hour_and_clears_up(tmp_path, monkeypatch):
+    def sleep(seconds):
+        assert (folder / SCRATCH).exists()
+        waited.append(seconds)
+
+    ((folder := tmp_path / "scratch") / SCRATCH).mkdir(parents=True)
+    invitation, waited = invite(home := Home(tmp_path / "home")), []
+    home.blobs().put_sections(f"{guest.DIRECTIONS}killed", [b"of a driver that may be repeated"])
+    monkeypatch.setattr(guest, "_await_end_of_worker", lambda: None)
+    monkeypatch.setattr(guest, "time", Mock(sleep=sleep))
+    monkeypatch.setattr(guest.os, "_exit", sys.exit)
+    with pytest.raises(SystemExit):
+        guest._clear_up_after_worker(invitation, folder)
+    assert sum(waited) == guest.ABANDONED_SECONDS and not folder.exists()

@@ -68,6 +68,17 @@ def test_cancel_deletes_the_snapshot_of_a_run_that_was_never_queued(tmp_path):
     cli.call("cancel", "monday")
 
 
+@pytest.mark.parametrize("point", ["before-submission", "blob-after-fsync"])
+def test_cancel_deletes_what_an_earlier_try_has_left(tmp_path, point):
+    cli = Commands(tmp_path)
+    cli.run("monday", expect=-9, GRAPHQUILT_CRASH_AT=point)
+    cli.run("monday", expect=-9, GRAPHQUILT_CRASH_AT="after-submission")
+    with closing(cli.home.catalog()) as catalog:  # As when two minutes have passed.
+        catalog.commit(expect={}, delete=list(catalog.scan(LIVE)))
+    cli.call("cancel", "monday")
+    assert not [*cli.home.path.glob("blobs/run-*/*"), *cli.home.path.glob("blobs/.incoming/*")]
+
+
 def test_cancel_names_the_nodes_that_may_still_have_some_of_the_run(tmp_path):
     cluster = LocalCluster(tmp_path / "home", workers=1)
     cli = Commands(tmp_path, cluster.home)

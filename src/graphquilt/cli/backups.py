@@ -1,7 +1,7 @@
 """The commands that look after what a home stores: `backup`, `restore`, `upgrade`, `verify` and `adopt`."""
 
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
 
@@ -16,6 +16,7 @@ from graphquilt.storage.catalog.commit_log import NotWrittenError
 
 if TYPE_CHECKING:
     from graphquilt.runs.backups import Copied
+    from graphquilt.runs.retention import Sweep
 
 
 # Saves what is left of a damaged home or backup; nothing was measured. Off, because the runs that lack a blob
@@ -30,6 +31,7 @@ AcceptCut = Annotated[bool, Option("--accept-cut", help="Take a cut catalog as f
 PATIENCE_SECONDS: Final = 60
 """The lease of a driver that was just killed has ended by then."""
 PROBLEMS_LISTED = 20
+_SWEEPS: Final = 3
 
 
 def backup(
@@ -41,8 +43,14 @@ def backup(
     from graphquilt.runs import backups
 
     target = Home(place)
-    note = partial(_note_backup, home, target, is_new=True)
+    is_noted = []
+
+    def note() -> None:
+        is_noted.append(_note_backup(home, target))
+
     copied = backups.back_up(home, target, allow_missing=allow_missing, before_copying=note)
+    if all(is_noted):
+        _note_backup(home, Home(place))
     _announce(copied, f"Backed up to {target.location}")
 
 
@@ -57,7 +65,7 @@ def restore(
 
     copied = backups.restore(Home(backup), home, allow_missing=allow_missing, is_whole=is_whole, say=echo)
     _announce(copied, f"Restored {home.location}")
-    _note_backup(home, Home(backup), is_new=False)
+    _note_backup(home, Home(backup))
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
     if moment := copied.erased_as_of:
@@ -66,15 +74,18 @@ def restore(
         )
 
 
-def _note_backup(home: Home, backup: Home, *, is_new: bool) -> None:
-    """A home that is a backup itself would lose its seal. As a reader, we shut no older release out."""
+def _note_backup(home: Home, backup: Home) -> bool:
+    """As a reader, we shut no older release out. Returns whether it is noted."""
     from graphquilt.runs import backups, erasing
 
     try:
-        if home.top().get(backups.SEAL_FILE) is None:
-            erasing.note_backup(Home(home.location, is_reader=True), backup.location, is_new=is_new)
+        if backups.is_sealed(home := Home(home.location, is_reader=True)):
+            raise UsageError(f"{home.location} is a sealed backup itself, and a note would void its seal")
+        erasing.note_backup(home, backup.location, is_sealed=backups.is_sealed(backup))
     except GraphquiltError as error:
-        echo(f"warning: `graphquilt erase --status` will not know of {backup.location}: {error}", err=True)
+        echo(f"warning: `graphquilt erase --status` may not know of {backup.location}: {error}", err=True)
+        return False
+    return True
 
 
 def _announce(copied: "Copied", what: str) -> None:
@@ -158,6 +169,16 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
         require_noted_end(home)
 
 
+def _sweep_for_good(spaces: list[str], sweep: "Sweep", find_again: Callable[[], list[str]]) -> None:
+    """A repair or a reader may put a copy back on a store that has been swept."""
+    for _ in range(_SWEEPS):
+        for space in spaces:
+            sweep(space, ())
+        if not (spaces := spaces and sorted(set(spaces).intersection(find_again()))):
+            return
+    raise UnavailableError(f"{len(spaces)} space(s), such as {spaces[0]}, are still there: repeat this")
+
+
 def adopt(
     home: HomeOption,
     # Frees the room that a lost catalog's runs take; how much was not measured. Off, because they may be the
@@ -178,8 +199,7 @@ def adopt(
         sweep = sweeper(ledger := Ledger(catalog), blobs)
         unknown = unknown_spaces(ledger, blobs)
         if delete_unknown:
-            for space in unknown:
-                sweep(space, ())
+            _sweep_for_good(unknown, sweep, lambda: unknown_spaces(ledger, blobs))
             free_abandoned(ledger, blobs)
             free_old_directions(ledger, blobs)
             blobs.require_swept()

@@ -69,12 +69,13 @@ def outputs(
     ] = None,
     abandon: Annotated[
         str | None,
-        Option(metavar="PLACE", help="Give your word that every unfinished writer to this place is dead."),
+        Option(metavar="PLACE", help="Give your word that its writers are dead, and its unseen files gone."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the exports, tables and groups that the catalog knows of, oldest first, and say which are live."""
     from graphquilt.cli.status import print_table
+    from graphquilt.delivering import why_outdated
     from graphquilt.runs.exporting import nightly
     from graphquilt.runs.exporting.outputs import latest_of, require_not_replaced
     from graphquilt.runs.records import Dates
@@ -82,7 +83,7 @@ def outputs(
     if abandon is not None:
         if latest is not None or as_json:
             raise UsageError("--abandon goes with neither --latest nor --json")
-        _abandon(home, place_named(abandon, "{run}"))
+        _abandon(home, abandon)
         return
     with open_ledger(Home(home.location, is_reader=True)) as ledger:
         listed = nightly.listed(ledger)
@@ -90,6 +91,13 @@ def outputs(
     if latest is not None:
         found = current and latest_of(listed, latest, current)
         if not found:
+            for output, _ in listed if current else ():
+                if (output.name, output.space, output.state) == (
+                    latest,
+                    current and current.space,
+                    "outdated",
+                ):
+                    raise GraphquiltError(why_outdated(home, output))
             whose = f"run {current.id} has" if current else "no run is current, so there is"
             raise GraphquiltError(f"{whose} no complete output named {latest!r}")
         require_not_replaced(found.output)
@@ -120,12 +128,16 @@ def outputs(
         echo("there is no output yet")
 
 
-def _abandon(home: Home, place: str) -> None:
-    from graphquilt.runs.erasing import abandon_backup
-    from graphquilt.runs.exporting.outputs import Outputs
+def _abandon(home: Home, name: str) -> None:
+    from graphquilt.runs.erasing import abandon
 
     with open_ledger(home) as ledger:
-        if not (count := Outputs(ledger).abandon(place) + abandon_backup(ledger, place)):
-            raise UsageError(f"no writer to {place} is unfinished; `graphquilt outputs` lists the places")
-    echo(f"gave up {count} writer(s) to {place}")
+        if not (count := abandon(ledger, name)):
+            raise UsageError(
+                f"{name} has no unfinished writer, and nothing that this machine cannot see. "
+                "`graphquilt outputs` and `graphquilt erase --status` list the places"
+            )
+    echo(
+        f"gave up {count} record(s) of {name}: no writer is awaited there, nor any file that is out of sight"
+    )
     require_noted_end(home)

@@ -131,7 +131,7 @@ def cancel(
             with closing(Caller(home, ledger, blobs, say, run_id=run_id, scheduler=scheduler)) as caller:
                 caller.with_fleet(lambda _: None)  # A turn ends by clearing the workers.
         if record and machines_gone:
-            keepers.strike_off(ledger, record, keepers.of(ledger, record))
+            keepers.give_up(ledger, keepers.of(ledger, record))
         if record and unpublished:
             cancelling.give_up_work(ledger, blobs, record)
         cancelling.free(ledger, blobs, run_id, record, has_driver)
@@ -140,8 +140,9 @@ def cancel(
 
 def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerOption = None) -> None:
     """Make a held run the current one, atomically. Write its outputs, or finish those of the current run."""
-    from graphquilt.delivering import deliver
+    from graphquilt.delivering import deliver, why_outdated
     from graphquilt.progress import say
+    from graphquilt.runs.exporting import nightly
     from graphquilt.runs.exporting.client import ExportClient
     from graphquilt.runs.steps import Steps
 
@@ -164,6 +165,13 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
         if export := exports.request_with(promoted, None):
             stack.callback(patiently(lambda: ledger.hold(run_id)).release)
             announce_export(exports.wait(export), is_published=True)
+            for output, _ in patiently(lambda: nightly.listed(ledger)):
+                if (output.place, output.space, output.state) == (
+                    export.options.place,
+                    promoted.space,
+                    "outdated",
+                ):
+                    say(f"warning: {why_outdated(home, output)}")
     require_noted_end(home)
     deliver(home, promoted, say, {"scheduler": scheduler})
 
@@ -176,7 +184,7 @@ def rollback(
     from graphquilt.delivering import warn_of_missing
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
-    from graphquilt.runs.exporting.rollbacks import refuse_unfinished_rollback, stop_rolled_back
+    from graphquilt.runs.exporting.rollbacks import Before, refuse_unfinished_rollback, stop_rolled_back
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger:
@@ -188,14 +196,13 @@ def rollback(
             with closing(home.blobs()) as blobs:
                 step = Steps(ledger).find(run_id, blobs).step
         run_id = step.night if step else run_id
-        is_repeat = [run_id] == ledger.succession()[-1:]
-        kept = {run.id for run in ledger.runs() if is_repeat or not run.rolled_back}
+        before = Before.of(ledger, run_id)
         current = ledger.roll_back(run_id, step)
         echo(f"run {current} is current")
         with suppress(UnavailableError):  # It has taken effect, and must not be taken for one to repeat.
             for under_way in ledger.queue():
                 echo(f"run {under_way.id} goes on, and will be held; `graphquilt cancel` would end it")
-        stop_rolled_back(ledger, current, kept, say)
+        stop_rolled_back(ledger, current, before, say)
         with suppress(GraphquiltError):
             warn_of_missing(home, ledger, say)
     require_noted_end(home, f"rollback {current}")
@@ -211,15 +218,15 @@ def pin(
     from graphquilt.delivering import warn_of_missing
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
-    from graphquilt.runs.exporting.rollbacks import stop_rolled_back
+    from graphquilt.runs.exporting.rollbacks import Before, stop_rolled_back
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         restores.after_the_switch(home, ledger.catalog)
-        kept = {run.id for run in ledger.runs() if not run.rolled_back}
+        before = Before.of(ledger)
         pinned = ledger.pin(Steps(ledger).find(run_id, blobs) if run_id else None)
         echo(f"run {pinned} is current, and pinned until `graphquilt unpin`")
-        stop_rolled_back(ledger, pinned, kept, say)
+        stop_rolled_back(ledger, pinned, before, say)
         with suppress(GraphquiltError):
             warn_of_missing(home, ledger, say)
     require_noted_end(home, f"pin {pinned}")

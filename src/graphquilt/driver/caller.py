@@ -27,7 +27,7 @@ from graphquilt.home import Home
 from graphquilt.runs import keepers, retention
 from graphquilt.runs.exporting.exporter import end_due, in_this_process
 from graphquilt.runs.exporting.records import Exports
-from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, run_key
+from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, keepers_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
@@ -280,13 +280,15 @@ class Caller:
         self._turn.callback(term.lease.release)
         if not self._processes:
             return self._join(term)
-        self._turn.callback(self._clear_this_machine)  # By then our tasks have been stopped.
+        self._turn.callback(self._clear_this_machine, term)  # By then our tasks have been stopped.
+        if here := keepers.here(self._blobs):
+            patiently(partial(keepers.add, self._ledger, keepers.turn_key(term.fence), here))
         engine = self._turn.enter_context(closing(LocalEngine(self._processes, self._workers)))
         return Fleet(engine, self._ledger, self._blobs, Permits(self._home), term, Health())
 
-    def _clear_this_machine(self) -> None:
+    def _clear_this_machine(self, term: Term) -> None:
         with suppress(GraphquiltError):
-            keepers.clear_here(self._ledger, self._blobs)
+            keepers.clear_here(self._ledger, self._blobs, ending=term.fence)
 
     def _join(self, term: Term) -> Fleet:
         fleet = join(
@@ -366,8 +368,8 @@ class Caller:
         noted: set[str] = set()
 
         def note_keepers() -> None:
-            if names := (serving(fleet) if self._scheduler else keepers.here(self._blobs)) - noted:
-                keepers.add(self._ledger, run, names)
+            if names := (serving(fleet.engine) if self._scheduler else keepers.here(self._blobs)) - noted:
+                keepers.add(self._ledger, keepers_key(run), names)
                 noted.update(names)
 
         patiently(note_keepers)

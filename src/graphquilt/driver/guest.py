@@ -5,7 +5,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Final, TypeAlias
 
@@ -18,13 +18,13 @@ from graphquilt.driver.loop import Jobs
 from graphquilt.driver.parking import Parking
 from graphquilt.driver.permits import Permits
 from graphquilt.driver.requests import TaskFailure, read_outcome
-from graphquilt.engines import LEAVING, Call, Engine, Machine, Report
+from graphquilt.engines import LEAVING, STARTING, Call, Engine, Machine, Report
 from graphquilt.engines.task_processes import TaskProcesses
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.guest import Invitation, guest_blobs, invite
 from graphquilt.runs import keepers, retention
-from graphquilt.runs.ledger import LEADER, Ledger
+from graphquilt.runs.ledger import LEADER, Ledger, keepers_key
 from graphquilt.runs.patience import patiently
 from graphquilt.storage.blobs import Blobs
 
@@ -100,6 +100,32 @@ def _only_two(machines: Mapping[str, Machine]) -> set[str]:
     return keepers if len(keepers) == 2 else set()
 
 
+class NotedFirst:
+    """An engine that passes everything on to another, but lists a worker as starting until it is noted.
+
+    So no scratch reaches a disk that the catalog does not know: see `keepers`.
+    """
+
+    def __init__(self, engine: Engine, ledger: Ledger, fence: int) -> None:
+        self._engine = engine
+        self._add = partial(keepers.add, ledger, keepers.turn_key(fence))
+        self._noted: set[str] = set()
+        self.submit, self.cancel, self.close = engine.submit, engine.cancel, engine.close
+
+    def machines(self) -> Mapping[str, Machine]:
+        return {
+            name: Machine(slots=machine.slots, problem=STARTING, address=machine.address)
+            if machine.marks and _keeper(name, machine) not in self._noted
+            else machine
+            for name, machine in self._engine.machines().items()
+        }
+
+    def note(self) -> None:
+        if new := serving(self._engine) - self._noted:
+            self._add(new)
+            self._noted |= new
+
+
 def join(
     scheduler: "Scheduler | None",
     home: Home,
@@ -120,34 +146,47 @@ def join(
     fence = {LEADER: term.fence}
     blobs = guest_blobs(invitation, here=None, catalog_identity=home.catalog_identity, fence=fence)
     turn.callback(blobs.close)
-    engine = WithoutDeadLink(_connect(scheduler, invitation, term, is_rejoining=is_rejoining))
+    noted = NotedFirst(_connect(scheduler, invitation, term, is_rejoining=is_rejoining), ledger, term.fence)
+    engine = WithoutDeadLink(noted)
     fleet = Fleet(engine, ledger, blobs, Permits(home), term, Health(), parking=Parking(blobs))
     turn.callback(_leave, fleet, spared)
+    turn.enter_context(closing(Jobs())).repeat(noted.note, POLL_SECONDS / 5)
     return fleet
 
 
-def serving(fleet: Fleet) -> set[str]:
-    """The workers that keep scratch now."""
-    return {name for name, machine in fleet.engine.machines().items() if machine.store_url}
+def _keeper(name: str, machine: Machine) -> str:
+    return keepers.keeper(name, machine.marks.partition(" ")[0])
+
+
+def serving(engine: Engine) -> set[str]:
+    """The workers that keep scratch now, as `keepers` knows them."""
+    return {_keeper(name, machine) for name, machine in engine.machines().items() if machine.marks}
 
 
 def _leave(fleet: Fleet, spared: Collection[str]) -> None:
     """While our term lasts, closing the engine removes all other scratch from the workers that hear of it."""
-    runs, hearing = [], set()
+    machines = {name: machine for name, machine in fleet.engine.machines().items() if machine.marks}
+    hearing: set[str] = set()
     try:
         with suppress(GraphquiltError):
-            if fleet.term.alive and (runs := keepers.runs_on(fleet.ledger, serving(fleet))):
+            if fleet.term.alive and machines:
                 fleet.note_stores()
-                hearing = serving(fleet).difference(fleet.blobs.unreachable(PING_SECONDS))
+                hearing = machines.keys() - fleet.blobs.unreachable(PING_SECONDS)
     finally:
         fleet.engine.close()
     with suppress(GraphquiltError):
         if hearing and fleet.term.alive:
             # A store ends as its worker is cleared.
             cleared = hearing.intersection(fleet.blobs.unreachable(PING_SECONDS))
-            for run in runs:
-                if run.space not in spared:
-                    keepers.strike_off(fleet.ledger, run, cleared)
+            in_use = {machines[name].marks.split()[0] for name in machines.keys() - cleared}
+            names = [
+                keepers.keeper(name, mark)
+                for name in cleared
+                for mark in set(machines[name].marks.split()) - in_use
+            ]
+            keys = [keepers_key(run) for run in keepers.unfinished(fleet.ledger) if run.space not in spared]
+            keys += [] if spared else keepers.turns_that_are_over(fleet.ledger, fleet.term.fence)
+            keepers.strike_off(fleet.ledger, keys, names)
 
 
 def look_after(fleet: Fleet, jobs: Jobs, say_once: Callable[[str], None]) -> None:

@@ -33,6 +33,8 @@ class Machine(NamedTuple):
     """What it shares its fate with, if it has said. Two copies of its scratch go to different zones."""
     lag: float = 0
     """The seconds by which its timers are usually late."""
+    marks: str = ""
+    """That of its store's folder, and then those of the unused folders that it will clear with its own."""
 
     @property
     def is_starting(self) -> bool:

@@ -205,7 +205,8 @@ class Plugin(distributed.WorkerPlugin):
             self.machine = machine if machine.problem in ("", LEAVING) else None
             if machine.store_url:  # A node of our own is held by its supervisor.
                 worker.loop.add_callback(self._hold_exits, worker)
-            self._send(worker, name=name, machine=machine._asdict())
+            told = {field: value for field, value in machine._asdict().items() if value}
+            self._send(worker, name=name, machine=told)  # So a leader need know only the fields in use.
 
     def _send(self, worker: distributed.Worker, **message: object) -> None:
         worker.log_event(self.name, {"token": self.token, **message})

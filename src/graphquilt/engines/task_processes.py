@@ -185,9 +185,11 @@ class TaskProcesses:
         while self.machine.problem and not self._closed.is_set():
             try:
                 self._idle.append(self._fork(self._closed))
-                store_url = self._store.url if self._store else ""
+                store_url, marks = (self._store.url, self._store.marks) if self._store else ("", "")
                 zone = os.environ.get(ZONE_VARIABLE, "").strip()
-                self.machine = Machine(code_version=self._code_version, store_url=store_url, zone=zone)
+                self.machine = Machine(
+                    code_version=self._code_version, store_url=store_url, zone=zone, marks=marks
+                )
             except (TaskProcessError, OSError) as error:
                 self.machine = Machine(problem=describe(error))
             tell(self.machine)

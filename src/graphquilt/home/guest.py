@@ -26,11 +26,12 @@ import psutil
 from pydantic import Field
 
 from graphquilt import children, logs
-from graphquilt.errors import UsageError
+from graphquilt.errors import GraphquiltError, UsageError
+from graphquilt.hangs import lock_within
 from graphquilt.home import Home
 from graphquilt.home.authority import self_signed
 from graphquilt.home.config import ScratchSettings
-from graphquilt.paths import memory_file, private_folder
+from graphquilt.paths import mark_of, memory_file, private_folder
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import DIRECTIONS, Blobs
 from graphquilt.storage.blobs.disk import Disk
@@ -44,6 +45,7 @@ from graphquilt.storage.transport.replicated import ReplicatedBlobs
 _LONGEST_NAME: Final = 100
 _RESTART_SECONDS: Final = 1.0
 _CLEARING_SECONDS: Final = 20
+_LOOK_SECONDS: Final = 2.0
 ABANDONED_SECONDS: Final = 3600.0
 """How long the scratch of a driver that was killed waits on the workers for the command to be repeated."""
 STOPPED_LOOKS: Final = 10
@@ -127,10 +129,12 @@ class WorkerStore:
         address = f"[{host}]" if ":" in host else host
         self.url = f"https://{address}:{self._listener.getsockname()[1]}"
         self._invitation = invitation
+        unused = (mark_of(each, may_make=False) for each in self._neighbours() if _is_unused(each))
         self._closing = threading.Event()
         with ExitStack() as opened:
             opened.enter_context(self._listener)
-            opened.enter_context(_locked(self.folder, fcntl.LOCK_SH))
+            opened.enter_context(_locked(self.folder, fcntl.LOCK_SH, _CLEARING_SECONDS))
+            self.marks = " ".join([mark_of(self.folder), *filter(None, unused)])
             self._child, self._line = self._start()
             self._opened = opened.pop_all()
         self._keeper = threading.Thread(target=self._keep_running, name="store", daemon=True)
@@ -146,9 +150,14 @@ class WorkerStore:
         self._opened.close()
         if remove:
             _clear(self.folder, self._invitation.spared)
-            # A worker that was killed, or has another name now, left scratch that nobody else would remove.
-            for folder in set(self.folder.parent.glob(f"{self._invitation.name}-*")) - {self.folder}:
+            for folder in self._neighbours():
                 _clear_if_unused(folder, self._invitation.spared)
+        elif Notice(self.folder).has_handed_over():
+            _clear(self.folder, ())
+
+    def _neighbours(self) -> set[Path]:
+        """A worker that was killed, or has another name now, left scratch that nobody else would remove."""
+        return set(self.folder.parent.glob(f"{self._invitation.name}-*")) - {self.folder}
 
     def _start(self) -> tuple["subprocess.Popen[bytes]", socket.socket]:
         listener = self._listener.fileno()
@@ -218,14 +227,23 @@ def _clear(folder: Path, spared: tuple[str, ...]) -> None:
 def _clear_if_unused(folder: Path, spared: tuple[str, ...]) -> None:
     with suppress(OSError):
         if folder.lstat().st_uid == os.geteuid():
-            with _locked(folder, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            with _locked(folder, fcntl.LOCK_EX):
                 _clear(folder, spared)
 
 
+def _is_unused(folder: Path) -> bool:
+    with suppress(OSError):
+        if folder.lstat().st_uid == os.geteuid():
+            with _locked(folder, fcntl.LOCK_EX):
+                return True
+    return False
+
+
 @contextmanager
-def _locked(folder: Path, how: int) -> Iterator[None]:
+def _locked(folder: Path, how: int, seconds: float = 0) -> Iterator[None]:
     with (folder / ".in-use").open("a") as file:
-        fcntl.flock(file, how)
+        if not lock_within(file.fileno(), seconds, how):
+            raise BlockingIOError(f"another process has locked {folder}")
         yield
 
 
@@ -252,17 +270,34 @@ def _await_end_of_worker() -> None:
 
 
 def _clear_up_after_worker(invitation: Invitation, folder: Path) -> NoReturn:
-    """A worker that was paused as the run ended has had no chance to.
+    """A worker that was killed, or was paused as the run ended, has had no chance to.
 
     Only a driver that is at work, or that was killed and may be repeated, has directions in the home.
+    The scratch then waits, unless it is handed over. Another store that takes the folder answers for it.
     """
     try:
         _await_end_of_worker()
-        signal.alarm(_CLEARING_SECONDS)
-        if not any(space.startswith(DIRECTIONS) for space in invitation.open_home().storage.blobs().spaces()):
-            _clear_if_unused(folder, invitation.spared)
+        if not Notice(folder).has_handed_over() and _may_be_wanted(invitation):
+            for _ in range(int(ABANDONED_SECONDS / _LOOK_SECONDS)):
+                time.sleep(_LOOK_SECONDS)
+                if not _is_unused(folder):
+                    os._exit(0)
+        _clear_if_unused(folder, invitation.spared)
     finally:
         os._exit(0)
+
+
+def _may_be_wanted(invitation: Invitation) -> bool:
+    is_wanted = [True]
+
+    def look() -> None:
+        with suppress(GraphquiltError):
+            spaces = invitation.open_home().storage.blobs().spaces()
+            is_wanted[0] = any(space.startswith(DIRECTIONS) for space in spaces)
+
+    (looking := threading.Thread(target=look, daemon=True)).start()
+    looking.join(_CLEARING_SECONDS)
+    return is_wanted[0]
 
 
 def _serve() -> None:
@@ -272,6 +307,8 @@ def _serve() -> None:
     invitation = Invitation.model_validate_json(sys.stdin.readline())
     if os.fork() == 0:  # Ray kills the children of an actor that ends, but not theirs.
         os.close(int(listener))
+        for stream in sys.stdout, sys.stderr:  # Nobody need wait for their end while we wait.
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
         _clear_up_after_worker(invitation, Path(folder))
     children.end_after(_await_end_of_worker)
     logs.configure(node=name, role="store")

@@ -448,6 +448,12 @@ def _put_seal_on(backup: Home, state: State) -> None:
         raise GraphquiltError(f"another backup has sealed {backup.location}: repeat this in a new place")
 
 
+def is_sealed(place: Home) -> bool:
+    """Whether it has a seal that still holds."""
+    has_one = place.top().get(SEAL_FILE) is not None
+    return has_one and not _check_seal(place, _read_catalog(place), allow_missing=True)
+
+
 def _check_seal(place: Home, state: State, *, allow_missing: bool) -> str | None:
     """Say why no seal vouches for this place, whose catalog has this state, or else return None.
 

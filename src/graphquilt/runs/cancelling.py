@@ -9,10 +9,12 @@ from typing import Final, NamedTuple
 
 from graphquilt.errors import GraphquiltError, UnavailableError
 from graphquilt.runs import keepers, retention
-from graphquilt.runs.ledger import Ledger
+from graphquilt.runs.ledger import FORGOTTEN, Ledger
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.unknown import preserve, stray_completions
 from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.blobs.folder import FolderBlobs
+from graphquilt.storage.blobs.split import SplitBlobs
 
 SETTLING_SECONDS: Final = 5.0
 """How long a slow node gets to answer."""
@@ -55,15 +57,26 @@ def free(
 def _try_to_free(
     ledger: Ledger, blobs: Blobs, run_id: str, record: RunRecord | None, has_driver: bool
 ) -> list[_Left]:
-    own = (record.space,) if record else ledger.past()[run_id].spaces
-    is_copying = not (record or ledger.holds.spaces().isdisjoint(own))
+    # Earlier tries may have been killed during their snapshots, or have failed on bad input.
+    forgotten = [run for run, _ in ledger.all_stored() if run.id.startswith(run_id + FORGOTTEN)]
+    begun = past.spaces if (past := ledger.past().get(run_id)) else ()
+    earlier = {each for each in begun if not (record and record.owns(each))} | {
+        run.space for run in forgotten
+    }
+    own = (*earlier, record.space) if record else tuple(earlier)
+    is_copying = not ledger.holds.spaces().isdisjoint(earlier)
     unreached: set[str] = set()
     if record:
         keepers.clear_here(ledger, blobs)
         unreached = keepers.of(ledger, record)
         retention.free_cancelled(ledger, blobs, record)
-    else:
-        retention.free_snapshots(ledger, blobs, own)
+    if earlier:
+        retention.free_snapshots(
+            ledger, blobs, [each for each in blobs.spaces() if each.startswith(tuple(earlier))]
+        )
+    if isinstance(disk := blobs.scratch if isinstance(blobs, SplitBlobs) else blobs, FolderBlobs):
+        for space in own:
+            disk.drop_drafts(space)
     blobs.require_swept()
     spaces, unheard = blobs.all_spaces()
     spaces = {space for space in spaces if space.startswith(own)}

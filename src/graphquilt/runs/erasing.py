@@ -1,9 +1,12 @@
 """Finding all that may still hold erased nodes, in the home and around it. `inputs.erased` has their list.
 
-erased-backups/HASH  a `Holder` that is a backup, from before it is begun
+erased-backups/HASH/DISK  a `Holder` that is a backup, from before it is begun
 
 Nothing is searched. Each thing records the list as it was when it was made, and may hold any node that was
 erased later. Whatever records nothing may hold them all.
+
+A place outside the home is noted before any id reaches it, under a key that outlasts runs and restores. It
+counts until a machine that has its disk sees it empty, or an operator names it to `abandon`.
 """
 
 from collections.abc import Iterator
@@ -18,22 +21,28 @@ from graphquilt.inputs.erased import ERASED, Erased
 from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.published.export import places, removal, stamps
-from graphquilt.runs import forgetting, sharing
+from graphquilt.published.export.options import place_named
+from graphquilt.runs import forgetting, keepers, sharing
 from graphquilt.runs.copies import Inventory, name_of
-from graphquilt.runs.exporting import nightly
+from graphquilt.runs.exporting import nightly, owners
 from graphquilt.runs.exporting.outputs import Output, Outputs
 from graphquilt.runs.exporting.records import hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import DIRECTIONS, Blobs, is_scratch
+from graphquilt.storage.blobs.folder import FolderBlobs
 from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.catalog import generations, readable_values
+from graphquilt.storage.formats import FOR_NEXT_RUN
+from graphquilt.storage.grouping import grouped
 from graphquilt.storage.object_stores import is_object_url
 
 _BACKUPS: Final = f"{ERASED}-backups/"
 _BY_HAND: Final = "when you delete it"
-_ELSEWHERE: Final = ". It is on another machine's disk, so then give `outputs --abandon {}`"
+_UNSEEN: Final = ", and then give `graphquilt outputs --abandon {}`"
+"""For what this machine cannot see."""
+_ALL_KEEPERS: Final = "workers"
 
 
 class Holder(Frozen):
@@ -57,36 +66,58 @@ class Holder(Frozen):
     no_trace: str = ""
     """These two are digests of the list. A *trace* is what erased rows did to the vectors of other nodes."""
     around: tuple[str, ...] = ()
-    """Of a backup, as of an `Output`."""
+    is_written_off: bool = False
+    """These two are of a backup, as of an `Output`."""
 
 
 def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
     """Including those that turn out to hold nothing."""
     yield from _in_the_home(home, ledger, blobs)
-    # A driver takes its directions away as it clears its workers, and the next one does both for it.
-    if not home.cluster and any(space.startswith(DIRECTIONS) for space in blobs.spaces()):
+    yield from _scratch(home, ledger, blobs)
+    yield from _outputs(home, ledger)
+    for backup in readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values():
+        is_there = _is_there(backup)
+        if is_there or (is_there is None and not backup.is_written_off):
+            yield backup.model_copy(
+                update={"goes": _BY_HAND + ("" if is_there else _UNSEEN.format(backup.name))}
+            )
+
+
+def _scratch(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
+    names = keepers.of_turns(ledger)
+    for name in sorted(names):
+        goes = "when a run or a table next ends on that disk. Or delete its scratch" + _UNSEEN.format(name)
+        yield Holder(kind="workers", name=name, goes=goes)
+    # The driver that left these directions may be one that notes no keepers.
+    if not (names or home.cluster) and any(space.startswith(DIRECTIONS) for space in blobs.spaces()):
         yield Holder(
             kind="workers",
             name="the scratch on Dask or Ray",
             goes="when a run or a table next ends on that scheduler. If its workers' disks have gone, "
             "give `graphquilt adopt --delete-unknown`",
         )
-    for name in [] if home.cluster else sorted({generations.FIRST, *_restored(home.location)}):
-        if name != home.generation and Home(home.location, generation=name).storage.blobs().spaces():
-            yield Holder(
-                kind="replaced", name=f"{home.location}/{generations.prefix_of(name)}blobs", goes=_BY_HAND
-            )
+
+
+def _outputs(home: Home, ledger: Ledger) -> Iterator[Holder]:
+    named, owner = nightly.by_place(ledger), owners.owner(home, ledger.catalog)
     keeps = {each.name: each.keep for each in home.config.output}
-    outputs = [each for each, _ in nightly.listed(ledger) if each.state not in ("waiting", "replaced")]
-    taken = {each.place for each in outputs if each.claimed and each.state != "deleted"}
-    outputs += [each.output for each in Outputs(ledger).noted() if each.output.place not in taken]
-    for output, is_gone in zip(outputs, in_parallel(_is_gone, outputs), strict=True):
-        if not is_gone:
-            keep = keeps.get(output.name)
-            goes = f"after {keep} later ones, or {_BY_HAND}" if keep else _BY_HAND
-            goes = goes if output.name else f"when a follower takes a later night there, or {_BY_HAND}"
-            if output.is_elsewhere:
-                goes += _ELSEWHERE.format(output.place)
+    listed = [each for each, _ in nightly.listed(ledger) if each.state != "waiting"]
+    outputs = [each for each in listed if each.state != "replaced"]
+    claims = grouped((each.place, each) for each in outputs if each.claimed and each.state != "deleted")
+    earlier = [each for each in listed if each.state == "replaced"] + [
+        each.output for each in Outputs(ledger).noted()
+    ]
+    # A place was empty when it was claimed.
+    outputs += (each for each in earlier if not any(map(each.shares_a_disk_with, claims.get(each.place, ()))))
+    for output, is_there in zip(outputs, in_parallel(_has_files, outputs), strict=True):
+        ours = named.get((output.place, output.space))
+        is_deleted = output.state == "deleted" and not (ours and ours.writer)
+        if is_there or (is_there is None and not (is_deleted or output.is_written_off)):
+            goes = _BY_HAND + ("" if is_there else _UNSEEN.format(output.place))
+            if not output.name:
+                goes = f"when a follower takes a later night there, or {goes}"
+            elif is_there and ours and ours.owner == owner and (keep := keeps.get(output.name)):
+                goes = f"after {keep} later ones, or {goes}"
             yield Holder(
                 kind="output" if output.name else "follower",
                 name=output.place,
@@ -94,17 +125,17 @@ def holders(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
                 no_ids=output.erased,
                 no_trace=output.forgotten,
             )
-    for backup in readable_values(ledger.catalog, _BACKUPS, Holder.model_validate_json).values():
-        if stamps.is_elsewhere(backup.name, backup.around):
-            yield backup.model_copy(update={"goes": _BY_HAND + _ELSEWHERE.format(backup.name)})
-        elif _is_there(backup):
-            yield backup
 
 
 def _in_the_home(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
     spaces, unheard = blobs.all_spaces()  # This comes first, so that the catalog knows the owner of each.
+    drafts = blobs.drafts() if isinstance(blobs, FolderBlobs) else set()
     for store in sorted(unheard):
         yield Holder(kind="store", name=store, goes="it gives no answer: repeat this when it is back")
+    for name in [] if home.cluster else sorted(_generations_with_blobs(home.location) - {home.generation}):
+        yield Holder(
+            kind="replaced", name=f"{home.location}/{generations.prefix_of(name)}blobs", goes=_BY_HAND
+        )
     runs = ledger.runs()
     for run in runs:
         yield from _of_run(run, ledger, home)
@@ -118,6 +149,12 @@ def _in_the_home(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
     named = set(map(name_of, chain(Inventory(ledger, blobs).refs(), *map(sharing.lists_of, runs))))
     left = set(filter(is_scratch, spaces))
     left |= {ref.space for ref in blobs.contents(spaces - left) if name_of(ref) not in named}
+    # A worker's copies of a cache are among no store's contents.
+    left |= {each for each in spaces if each.endswith(FOR_NEXT_RUN)} - sharing.as_far_as_known(blobs, runs)[
+        0
+    ].keys()
+    if drafts and isinstance(blobs, FolderBlobs):  # A live writer's is gone by now.
+        left |= drafts & blobs.drafts()
     if left:
         goes = "when retention next looks. If they outlast a night, give `graphquilt adopt --delete-unknown`"
         yield Holder(kind="leftovers", name=f"{len(left):,} space(s), such as {min(left)}", goes=goes)
@@ -150,15 +187,22 @@ def _of_run(run: RunRecord, ledger: Ledger, home: Home) -> Iterator[Holder]:
         yield own.model_copy(update={"kind": "overlay", "goes": f"with run {run.id}"})
 
 
-def _is_gone(output: Output) -> bool:
-    """Where we cannot look, only the catalog's word for a deletion will do."""
+def _has_files(output: Output) -> bool | None:
+    """None if this machine cannot tell: it does not see the place, or only files with no claim."""
     with suppress(GraphquiltError):
-        if removal.is_in_sight(output.place, output.run_id) and not output.is_elsewhere:
+        if output.is_in_sight():
             place = places.open_place(output.place)
+            has_claim, has_partials = place.has(places.CLAIM), bool(place.partials())
             if output.state == "deleted":
-                return not ((claim := places.read_claim(place)) and claim.digest == output.digest)
-            return not (place.sizes() or place.partials())
-    return output.state == "deleted"
+                return (
+                    has_partials
+                    if not has_claim
+                    else removal.has_files_of(output.place, output.run_id, output.digest)
+                )
+            if has_claim or has_partials or not place.sizes():
+                return has_claim or has_partials
+            return None if output.name else True
+    return None
 
 
 def _restored(location: str) -> set[str]:
@@ -166,36 +210,56 @@ def _restored(location: str) -> set[str]:
     return Home(location, generation=generations.FIRST).storage.files().folders(generations.FOLDER)
 
 
-def _is_there(backup: Holder) -> bool:
+def _generations_with_blobs(location: str) -> set[str]:
+    names = {generations.FIRST, *_restored(location)}
+    return {name for name in names if Home(location, generation=name).storage.blobs().spaces()}
+
+
+def _is_there(backup: Holder) -> bool | None:
+    """None if this machine does not see where it was."""
     with suppress(GraphquiltError, OSError):
-        if is_object_url(backup.name) or Path(backup.name).parent.is_dir():
-            return bool(_restored(backup.name))
-    return True
+        is_in_sight = is_object_url(backup.name) or Path(backup.name).parent.is_dir()
+        if is_in_sight and not stamps.is_elsewhere(backup.name, backup.around):
+            return bool(_restored(backup.name) or _generations_with_blobs(backup.name))
+    return None
 
 
-def note_backup(home: Home, place: str, *, is_new: bool) -> None:
-    """A new one will be no worse than the home is now. Of one that we have no note of, we know nothing."""
-    key = _BACKUPS + hashed(place)
-    with closing(home.existing_catalog()) as catalog, closing(home.blobs()) as blobs:
-        if not is_new and catalog.get(key):
-            return
-        erased = Erased.read(catalog)
-        copied = list(_in_the_home(home, Ledger(catalog), blobs)) if erased and is_new else []
-        backup = Holder(
-            kind="backup",
-            name=place,
-            goes=_BY_HAND,
-            no_ids=min((each.no_ids for each in copied), key=erased.count_at, default=""),
-            around=stamps.around(place),
-            no_trace=min((each.no_trace for each in copied), key=erased.count_at, default=""),
-        )
-        catalog.commit(expect={}, put={key: backup.model_dump_json().encode()})
+def note_backup(home: Home, place: str, *, is_sealed: bool) -> None:
+    """Until it is sealed, it may get anything that the home has or gains. Then it is judged by itself."""
+    backup = Holder(kind="backup", name=place, goes=_BY_HAND, around=stamps.around(place))
+    with closing(home.existing_catalog()) as catalog:
+        if is_sealed and (erased := Erased.read(catalog)) and (copied := _in_a_backup(place)):
+            no_ids = min((each.no_ids for each in copied), key=erased.count_at)
+            no_trace = min((each.no_trace for each in copied), key=erased.count_at)
+            backup = backup.model_copy(update={"no_ids": no_ids, "no_trace": no_trace})
+        key = "/".join([prefix := _BACKUPS + hashed(place), *backup.around[-1:]])
+        earlier = readable_values(catalog, prefix, Holder.model_validate_json)
+        here = {
+            prefix + each for each, note in earlier.items() if not stamps.is_elsewhere(place, note.around)
+        }
+        catalog.commit(expect={}, put={key: backup.model_dump_json().encode()}, delete=sorted(here - {key}))
 
 
-def abandon_backup(ledger: Ledger, place: str) -> bool:
-    """Take the user's word that no other machine's disk has one there. Returns whether that was in doubt."""
-    entry = ledger.catalog.get(key := _BACKUPS + hashed(place))
-    if not (entry and stamps.is_elsewhere(place, (backup := Holder.model_validate_json(entry.value)).around)):
-        return False
-    put = {key: backup.model_copy(update={"around": ()}).model_dump_json().encode()}
-    return ledger.catalog.commit(expect={key: entry.revision}, put=put) is not None
+def _in_a_backup(place: str) -> list[Holder]:
+    """Nothing, if it cannot be read as it is."""
+    with (
+        suppress(GraphquiltError),
+        closing((copy := Home(place, is_reader=True)).existing_catalog()) as catalog,
+    ):
+        return list(_in_the_home(copy, Ledger(catalog), copy.storage.blobs()))
+    return []
+
+
+def abandon(ledger: Ledger, name: str) -> int:
+    """Take an operator's word for what no machine has seen go. Counts the records that this has changed."""
+    known = keepers.of_turns(ledger)
+    if named := known if name == _ALL_KEEPERS else known & {name}:
+        keepers.give_up(ledger, named)
+        return len(named - keepers.of_turns(ledger))
+    count = Outputs(ledger).abandon(place := place_named(name, "{run}"))
+    for key, entry in ledger.catalog.scan(_BACKUPS + hashed(place)).items():
+        backup = Holder.model_validate_json(entry.value)
+        if _is_there(backup) is None and not backup.is_written_off:
+            put = {key: backup.model_copy(update={"is_written_off": True}).model_dump_json().encode()}
+            count += ledger.catalog.commit(expect={key: entry.revision}, put=put) is not None
+    return count

@@ -31,6 +31,7 @@ from graphquilt.storage.volume import Volume
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
 DIGEST: Final = re.compile(r"[0-9a-f]{64}")
 TURN_SECONDS = 10.0
+_LOCK = re.compile(r"[0-9a-f]{64}\.[0-9]+")
 ABANDONED_SECONDS = 600
 """Other processes write to the folder too, so a draft must be this old to count as abandoned."""
 _RESERVE_BYTES = 256 << 20
@@ -165,7 +166,7 @@ class Disk:
             raise OSError(errno.ESHUTDOWN, "this worker is leaving")
         target = Path(self._path(space, digest))
         self._make_folders()
-        draft = self._incoming / uuid.uuid4().hex
+        draft = self._incoming / f"{space}~{uuid.uuid4().hex}"
         # If a temporary folder was emptied, another user may have made ours again.
         mode = 0o600 if self._is_private and not durable else 0o666
         try:
@@ -301,9 +302,13 @@ class Disk:
                     yield
                     return
 
-    def drop_drafts(self, *, older_than: float) -> None:
-        """Remove what writers that crashed have left behind."""
-        for draft in self._incoming.glob("*"):
+    def drafts(self) -> set[str]:
+        names = (each.name for each in self._incoming.glob("*"))
+        return {f"{self._incoming.name}/{name}" for name in names if not _LOCK.fullmatch(name)}
+
+    def drop_drafts(self, *, older_than: float, of: str = "") -> None:
+        """Remove what writers that crashed have left behind, of the spaces that begin so."""
+        for draft in self._incoming.glob(f"{of}*"):
             with suppress(OSError):
                 if not older_than or self._now() - draft.stat().st_mtime >= older_than:
                     draft.unlink()

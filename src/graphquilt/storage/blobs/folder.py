@@ -135,7 +135,16 @@ class FolderBlobs(Blobs):
 
     def adopt(self) -> list[str]:
         self._disk.stamp.claim(self._catalog_identity(), take_over=True)
+        self.drop_drafts()
         return []
+
+    def drafts(self) -> set[str]:
+        """The blobs that are being written, or were when their writers died."""
+        return self._disk.drafts()
+
+    def drop_drafts(self, of: str = "") -> None:
+        """Of the spaces that begin so. A live writer begins its own again."""
+        self._disk.drop_drafts(older_than=0, of=of)
 
     def free_bytes(self) -> float:
         free, total = self._disk.room()

@@ -11,12 +11,16 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
+from graphquilt.hangs import lock_within
+
 UNHEARD_SECONDS: Final = 45.0
 """A worker leaves with its scratch once no driver has renewed its notice for this long.
 
 That is time enough for a driver's lease to lapse, and for another command to stand in.
 """
 POLL_SECONDS: Final = 0.1
+_RELEASED, _UNHEARD = 1, 2
+"""The sizes that the file is given when the worker may go."""
 
 
 class Notice:
@@ -36,7 +40,7 @@ class Notice:
         """Return once the driver has released the worker, or nobody attends to it."""
         # A disk that is full or has gone must not keep the machine.
         with suppress(OSError), self._path.open("a+") as held:
-            fcntl.flock(held, fcntl.LOCK_SH)
+            lock_within(held.fileno(), unheard_seconds, fcntl.LOCK_SH)
             renewed = 0
             give_up = time.monotonic() + unheard_seconds
             while not (mark := self._path.stat()).st_size and time.monotonic() < give_up:
@@ -44,7 +48,14 @@ class Notice:
                     renewed = mark.st_mtime_ns
                     give_up = time.monotonic() + unheard_seconds
                 time.sleep(POLL_SECONDS)
-        self.release()  # Or a nanny and its worker would wait one after the other.
+        if not self.has_handed_over():
+            self.release(_UNHEARD)  # Or a nanny and its worker would wait one after the other.
+
+    def has_handed_over(self) -> bool:
+        """Whether a driver has released the worker, and so needs nothing on its disk."""
+        with suppress(OSError):
+            return self._path.stat().st_size == _RELEASED
+        return False
 
     def renew(self) -> bool:
         """Ask the worker to stay a little longer. Returns whether it is waiting to leave."""
@@ -53,9 +64,9 @@ class Notice:
             return not self._path.stat().st_size
         return False
 
-    def release(self) -> None:
+    def release(self, how: int = _RELEASED) -> None:
         with suppress(OSError):
-            os.truncate(self._path, 1)  # A hole needs no room on the disk.
+            os.truncate(self._path, how)  # A hole needs no room on the disk.
 
     def withdraw(self) -> None:
         """For a machine that has come back with its disk. One that is still leaving stays so."""
