@@ -1,9 +1,11 @@
 """Writing each [[output]] of the home for a night that has become current, and deleting the old ones."""
 
+import time
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Final
 
+from graphquilt.children import has_ended
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.outputs import NightlyOutput
@@ -11,7 +13,7 @@ from graphquilt.pin import connected
 from graphquilt.published.export import removal
 from graphquilt.published.export.options import place_named
 from graphquilt.runs.exporting import nightly
-from graphquilt.runs.exporting.outputs import Output, latest_of
+from graphquilt.runs.exporting.outputs import Output, Outputs, latest_of
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
@@ -19,6 +21,8 @@ from graphquilt.settings import InputSettings
 
 if TYPE_CHECKING:
     from graphquilt.tabulating import How
+
+_LAPSE_SECONDS: Final = 60
 
 
 def deliver(home: Home, night: RunRecord, say: Callable[[str], None], how: "How") -> None:
@@ -34,7 +38,7 @@ def deliver(home: Home, night: RunRecord, say: Callable[[str], None], how: "How"
                 place = place_named(output.to, night.id)
                 if not _is_done(ledger, output, night, place):
                     write = partial(_write, home, output, night, place, say, how)
-                    _begin(records, output, night, place, write)
+                    _begin(records, output, night, place, write, partial(_stop_deposed, home, ledger, place))
                     say(f"wrote the output {output.name} to {place}")
                 fault = f"the old outputs {output.name} are not all deleted"
                 if output.keep:
@@ -91,7 +95,12 @@ def _is_done(ledger: Ledger, output: NightlyOutput, night: RunRecord, place: str
 
 
 def _begin(
-    records: nightly.Nightly, output: NightlyOutput, night: RunRecord, place: str, write: Callable[[], None]
+    records: nightly.Nightly,
+    output: NightlyOutput,
+    night: RunRecord,
+    place: str,
+    write: Callable[[], None],
+    stop_deposed: Callable[[], None],
 ) -> None:
     """An earlier try cannot be finished if its exclusions, its options or the erased nodes have changed."""
     work = place_named(output.work, night.id) if output.kind == "groups" and output.work else ""
@@ -102,10 +111,32 @@ def _begin(
     try:
         write()
     except UsageError:  # A worker's refusal does not say of what kind it is.
+        patiently(stop_deposed)
         if not patiently(partial(records.clear, place, night)):
             raise
         begin()
         write()
+
+
+def _stop_deposed(home: Home, ledger: Ledger, place: str) -> None:
+    """A table is written in its command's turn. Once that has lapsed, any machine can tell it is dead."""
+    from graphquilt.driver.election import leader
+
+    def leads(writer: str) -> bool:
+        return bool((found := leader(ledger.catalog)) and found.name == writer and not has_ended(writer))
+
+    outputs, deadline = Outputs(ledger), time.monotonic() + _LAPSE_SECONDS
+    for each in [] if home.cluster else outputs.recorded(place):
+        output = each.output
+        if (
+            output.kind in ("recommend", "similar")
+            and output.state == "writing"
+            and not output.is_unstoppable
+        ):
+            while leads(output.writer) and time.monotonic() < deadline:
+                time.sleep(1)
+            if not leads(output.writer):
+                outputs.change(each, state="stopped")
 
 
 def _write(

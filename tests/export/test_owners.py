@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 import graphquilt
-from graphquilt import GraphquiltError
+from graphquilt import GraphquiltError, children
 from graphquilt.home import Home
 from graphquilt.published.export import stamps
 from graphquilt.runs import records
@@ -19,6 +19,7 @@ from graphquilt.runs.exporting import owners
 from tests.earlier_homes import command
 from tests.export.test_every_night import TOP, Team, team  # noqa: F401
 from tests.export.test_outputs import dump
+from tests.following.shop import eventually
 
 KEEP_TWO = 'kind = "vectors"\nkeep = 2'
 
@@ -162,3 +163,48 @@ def test_a_newer_backup_brings_its_newer_records_of_outputs(team):
         command(team.folder / "standby", "restore", team.folder / f"backup-{run_id}")
     team.home = team.folder / "standby"
     assert team.states() == {("all", "a"): "deleted", ("all", "b"): "complete"}
+
+
+def test_another_machine_begins_a_killed_table_again_once_its_turn_has_lapsed(team, monkeypatch):
+    (stock := team.folder / "stock.txt").write_text("1\n2\n3\n")
+    team.ask(lists=f'{TOP}only = "{stock}"')
+    team.killed("a", "before-marking-export")
+    stock.write_text("4\n5\n6\n")
+    with closing(Home(team.home).catalog()) as catalog:
+        catalog.commit(expect={}, delete=["leader"])
+    monkeypatch.setattr(children, "has_ended", lambda _: False)
+    team.night("a")
+    assert team.latest("lists") == "a"
+
+
+@pytest.mark.parametrize("words", ["rollback", "rollback a", "pin a", "promote held"])
+def test_readers_are_not_given_a_run_that_has_lost_a_blob(team, words):
+    team.nights("a", "b")
+    team.nights("held", promote=False)
+    with graphquilt.open(team.home, "held" if "held" in words else "a") as run:
+        lost = run.manifest.refs[0]
+    (team.home / "blobs" / lost.space / lost.digest).unlink()
+    with pytest.raises(GraphquiltError, match="cannot be read, so nothing was changed"):
+        command(team.home, *words.split())
+    with graphquilt.open(team.home) as run:
+        assert run.id == "b"
+
+
+def test_a_clusters_restore_drops_the_runs_that_retention_has_deleted_since(tmp_path, cluster):
+    def runs() -> list[str]:
+        return [run["run_id"] for run in json.loads(command(team.home, "runs", "--json"))["runs"]]
+
+    def is_deleted() -> bool:
+        with closing(Home(team.home).catalog()) as catalog:
+            return not catalog.get("runs/a")
+
+    team = Team(tmp_path, cluster.home.path)
+    team.ask("keep_runs = 2\n")
+    team.nights("a", "b")
+    command(team.home, "cluster", "backup", tmp_path / "catalog")
+    team.nights("c")
+    eventually(is_deleted, 120)
+    assert "Run a is dropped" in command(
+        team.home, "cluster", "restore", tmp_path / "catalog", "--accept-loss"
+    )
+    assert runs() == ["b"]

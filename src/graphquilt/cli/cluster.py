@@ -125,7 +125,7 @@ def restore(
     """Start the catalog again in a new epoch, from a backup or else from the best of the members' disks."""
     from graphquilt.cluster.restore import restore
 
-    echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss).number}.")
+    echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss, say=echo).number}.")
     if accept_loss:
         echo("Repeat any `graphquilt erase` that is later than the last in `erase --status`.")
 

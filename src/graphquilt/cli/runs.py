@@ -144,6 +144,7 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
     from graphquilt.progress import say
     from graphquilt.runs.exporting import nightly
     from graphquilt.runs.exporting.client import ExportClient
+    from graphquilt.runs.exporting.rollbacks import require_readable
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs, ExitStack() as stack:
@@ -155,6 +156,8 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
             echo(f"run {run_id} is current")
             return
         before = ledger.current()
+        if (held := ledger.run(run_id)).state == "held":
+            require_readable(ledger, blobs, held)
         ledger.promote(run_id)
         promoted = patiently(lambda: ledger.run(run_id))
         echo(f"run {run_id} is current")
@@ -184,18 +187,22 @@ def rollback(
     from graphquilt.delivering import warn_of_missing
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
-    from graphquilt.runs.exporting.rollbacks import Before, refuse_unfinished_rollback, stop_rolled_back
+    from graphquilt.runs.exporting.rollbacks import (
+        Before,
+        refuse_unfinished_rollback,
+        require_readable,
+        stop_rolled_back,
+    )
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger:
         restores.after_the_switch(home, ledger.catalog)
         if run_id is None:
             refuse_unfinished_rollback(ledger)
-        step = None
-        if run_id and not ledger.stored(run_id):
-            with closing(home.blobs()) as blobs:
-                step = Steps(ledger).find(run_id, blobs).step
-        run_id = step.night if step else run_id
+        with closing(home.blobs()) as blobs:
+            target = Steps(ledger).find(run_id, blobs) if run_id else ledger.before_the_last_run()
+            require_readable(ledger, blobs, target)
+        run_id, step = run_id and target.night, target.step
         before = Before.of(ledger, run_id)
         current = ledger.roll_back(run_id, step)
         echo(f"run {current} is current")
@@ -218,13 +225,15 @@ def pin(
     from graphquilt.delivering import warn_of_missing
     from graphquilt.progress import say
     from graphquilt.runs.exporting import restores
-    from graphquilt.runs.exporting.rollbacks import Before, stop_rolled_back
+    from graphquilt.runs.exporting.rollbacks import Before, require_readable, stop_rolled_back
     from graphquilt.runs.steps import Steps
 
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         restores.after_the_switch(home, ledger.catalog)
         before = Before.of(ledger)
-        pinned = ledger.pin(Steps(ledger).find(run_id, blobs) if run_id else None)
+        if target := Steps(ledger).find(run_id, blobs) if run_id else None:
+            require_readable(ledger, blobs, target)
+        pinned = ledger.pin(target)
         echo(f"run {pinned} is current, and pinned until `graphquilt unpin`")
         stop_rolled_back(ledger, pinned, before, say)
         with suppress(GraphquiltError):

@@ -10,7 +10,7 @@ It chooses the copy of the catalog to go on from, and says whether that may drop
 import threading
 import time
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -27,6 +27,7 @@ from graphquilt.cluster.restore_steps import HALT_SECONDS, IS_HALTED, RESTORE_PA
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import ClusterDescription, Home, Node, Port
 from graphquilt.storage.catalog.etcd import FORMING
+from graphquilt.storage.catalog.holds import FREED, space_key
 from graphquilt.storage.catalog.ownership import Epoch
 
 _STEP_SECONDS: Final = 600
@@ -36,7 +37,14 @@ _SILENT_SECONDS: Final = 15
 _TOLD_TO_USERS: Final = ("runs/", "receipts/", "graphs/", "current")
 
 
-def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False, only_in: str = "") -> Epoch:
+def restore(
+    home: Home,
+    source: Path | None = None,
+    *,
+    accept_loss: bool = False,
+    only_in: str = "",
+    say: Callable[[str], object] = lambda _: None,
+) -> Epoch:
     """Go on from a backup or a member's folder, or else from the best of the members' own folders.
 
     With `only_in` it gives way to any other restore, and fails unless all members are still in that epoch.
@@ -74,6 +82,9 @@ def restore(home: Home, source: Path | None = None, *, accept_loss: bool = False
         steps.enter(epoch, chosen.with_owner_of(best if "sound" in disks else None))
     _await_forming(home, present, epoch)
     _fence(home, epoch)
+    if source and best:
+        with suppress(UnavailableError):  # A rollback to such a run is refused in any case.
+            _retire_deleted_runs(home, best, say)
     return epoch
 
 
@@ -155,6 +166,24 @@ def _fence(home: Home, epoch: Epoch) -> None:
     with closing(home.blobs(catalog_identity=lambda: str(epoch))) as blobs:
         if isinstance(blobs, ReplicatedBlobs):
             blobs.announce_epoch()
+
+
+def _retire_deleted_runs(home: Home, replaced: Backup, say: Callable[[str], object]) -> None:
+    """Those that retention has deleted since the backup, unless the stores have gone back too."""
+    from graphquilt.runs.ledger import CURRENT, Ledger  # A supervisor must stay light.
+
+    with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+        ledger = Ledger(catalog)
+        current, pointer = ledger.pointer()
+        for stored in ledger.all_stored():
+            run = stored.record
+            is_freed = not run.retired and replaced.get(space_key(run.space)) == FREED
+            if not (is_freed and run.manifest and blobs.gone([run.manifest], overdue=False)):
+                continue
+            if current and current.record.id == run.id:
+                say(f"warning: run {run.id} is current, but retention has deleted it: make a night")
+            elif ledger.change(stored, expect={CURRENT: pointer}, retired=True):
+                say(f"Run {run.id} is dropped: retention has deleted it since the backup.")
 
 
 class _Steps:

@@ -721,7 +721,7 @@ class Ledger:
         token = secrets.token_hex(8).encode()
         while True:
             current = self.pointer().revision  # The choice of the one before holds only while this does.
-            target = self.find(run_id or self._before_the_last_run().id)
+            target = self.find(run_id or self.before_the_last_run().id)
             if (state := target.record.state) != "published":
                 hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
                 raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
@@ -732,7 +732,7 @@ class Ledger:
             if is_done:
                 return (step or target.record).id
 
-    def _before_the_last_run(self) -> RunRecord:
+    def before_the_last_run(self) -> RunRecord:
         night = self.current()
         last = night and self.line(night)[0].last
         return night if night and last and not last.followed else self.before_current()

@@ -152,9 +152,9 @@ class Output(Frozen):
 
     def is_in_sight(self) -> bool:
         """Whether this machine sees its very claim, or where that was. Only then can it see the files go."""
-        if self.claimed and places.open_place(self.place).time_of(places.CLAIM) == self.claimed:
+        if removal.is_in_sight(self.place, self.run_id) and not self.is_elsewhere:
             return True
-        return removal.is_in_sight(self.place, self.run_id) and not self.is_elsewhere
+        return self.claimed > 0 and places.open_place(self.place).time_of(places.CLAIM) == self.claimed
 
     def shares_a_disk_with(self, other: "Output") -> bool:
         """Given that they have one path. Two machines may each have a disk of their own there."""

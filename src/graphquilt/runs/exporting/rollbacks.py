@@ -1,14 +1,18 @@
 """Once a rollback has succeeded, no writer marks an output of a run that it left, however long it sleeps."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Final, NamedTuple, Self
 
-from graphquilt.errors import GraphquiltError, UnavailableError
+from graphquilt.errors import BlobMissedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.published.export import places, stamps
 from graphquilt.runs.exporting.outputs import Output, Outputs, Recorded
 from graphquilt.runs.ledger import ROLLBACK, Ledger
 from graphquilt.runs.patience import patiently
+from graphquilt.runs.records import RunRecord
+from graphquilt.storage.blobs import Blobs
+from graphquilt.storage.kinds import can_be_remade
 
 PATIENCE_SECONDS: Final = 30.0
 
@@ -27,6 +31,29 @@ class Before(NamedTuple):
         return cls(
             succession, {run.id for run in ledger.runs() if is_repeat or not run.rolled_back}, is_repeat
         )
+
+
+def require_readable(ledger: Ledger, blobs: Blobs, run: RunRecord) -> None:
+    """Before readers are given a run that they do not have now. What is only out of reach stops nothing."""
+    from graphquilt.runs import sharing, steps
+
+    if not run.manifest or ((current := steps.Steps(ledger).current()) and current.id == run.id):
+        return
+    with suppress(UnavailableError):
+        refs = [run.manifest, *(steps.blobs_up_to(blobs, run.step) if run.step else ())]
+        with suppress(BlobMissedError):
+            refs += sharing.named_by_manifest(blobs, run)
+        refs = [ref for ref in dict.fromkeys(refs) if not can_be_remade(ref.space)]
+        unseen = [
+            ref
+            for ref, copies in zip(refs, blobs.audit(refs, deep=False, quick=True), strict=True)
+            if not copies
+        ]
+        if gone := blobs.gone([run.manifest, *unseen], overdue=False):
+            raise UsageError(
+                f"run {run.id} cannot be read, so nothing was changed: no store has {gone[0].space}/"
+                f"{gone[0].digest}. Name another run; `graphquilt verify --run` checks one"
+            )
 
 
 def refuse_unfinished_rollback(ledger: Ledger) -> None:
