@@ -199,12 +199,11 @@ def test_a_clusters_restore_drops_the_runs_that_retention_has_deleted_since(tmp_
             return not catalog.get("runs/a")
 
     team = Team(tmp_path, cluster.home.path)
-    team.ask("keep_runs = 2\n")
-    team.nights("a", "b")
+    team.nights("a", "b", "c")
     command(team.home, "cluster", "backup", tmp_path / "catalog")
-    team.nights("c")
+    team.nights("d")
     eventually(is_deleted, 120)
     assert "Run a is dropped" in command(
         team.home, "cluster", "restore", tmp_path / "catalog", "--accept-loss"
     )
-    assert runs() == ["b"]
+    assert runs() == ["b", "c"]
