@@ -288,7 +288,8 @@ class Caller:
 
     def _clear_this_machine(self, term: Term) -> None:
         with suppress(GraphquiltError):
-            keepers.clear_here(self._ledger, self._blobs, ending=term.fence)
+            if not self._is_overdue:
+                keepers.clear_here(self._ledger, self._blobs, ending=term.fence)
 
     def _join(self, term: Term) -> Fleet:
         fleet = join(
