@@ -449,9 +449,14 @@ def _put_seal_on(backup: Home, state: State) -> None:
 
 
 def is_sealed(place: Home) -> bool:
-    """Whether it has a seal that still holds."""
-    has_one = place.top().get(SEAL_FILE) is not None
-    return has_one and not _check_seal(place, _read_catalog(place), allow_missing=True)
+    """Whether it has a seal, and has had no commit since."""
+    with suppress(ValidationError):
+        seal = Seal.model_validate_json(bytes(place.top().get(SEAL_FILE) or b""))
+        return (
+            place.generation == seal.generation
+            and Seal.of(place, _read_catalog(place)).catalog == seal.catalog
+        )
+    return False
 
 
 def _check_seal(place: Home, state: State, *, allow_missing: bool) -> str | None:
