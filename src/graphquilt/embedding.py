@@ -20,7 +20,6 @@ from graphquilt.errors import (
     UsageError,
 )
 from graphquilt.home import Config, Home
-from graphquilt.inputs.files import CHANGED, GONE
 from graphquilt.progress import say, showing_progress
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import forgetting
@@ -170,7 +169,9 @@ def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:
 
 def _has_lost_its_files(ledger: Ledger, record: RunRecord) -> bool:
     """As to a compaction, before it had saved a partition."""
-    return (record.reason or "").endswith((CHANGED, GONE)) and ledger.failed_on_bad_input(record)
+    return (record.reason or "").endswith(
+        ("it has changed since the snapshot was taken", "no such object")
+    ) and ledger.failed_on_bad_input(record)
 
 
 def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:

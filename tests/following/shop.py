@@ -1,5 +1,6 @@
 """A small shop with eight markets, whose lake gains files. It knows what degrees a reader must get."""
 
+import math
 import os
 import subprocess
 import sys
@@ -8,17 +9,24 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from unittest import mock
 
+import deltalake
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 
 import graphquilt
+from graphquilt.following import waiting
+from graphquilt.following.follower import Follower
 from graphquilt.following.jobs import follow
 from graphquilt.home import Home
+from graphquilt.pin import connected
 from graphquilt.published.scan import vectors_of
 from graphquilt.runs.windows import Input
+from graphquilt.settings import InputSettings
 
 MIDNIGHT = pd.Timestamp("2027-01-10", tz="UTC")
 MARKETS, SHOPPERS, PRODUCTS = 8, 1600, 400
@@ -45,36 +53,50 @@ def hour(number: int, count: int = 300) -> pd.DataFrame:
 
 
 class Shop:
-    def __init__(self, folder: Path, home: Path | str | None = None, *, dated: bool = True) -> None:
-        self.folder, self.lake, self.home, self.dated = (
-            folder,
-            folder / "lake",
-            home or folder / "home",
-            dated,
-        )
+    def __init__(
+        self, folder: Path, home: Path | str | None = None, *, dated: bool = True, form: str = "parquet"
+    ) -> None:
+        """The `form` may also be "int96", "csv" or "delta"."""
+        self.folder, self.lake, self.home = folder, folder / "lake", home or folder / "home"
+        self.dated, self.form = dated, form
+        self.source = None
+        """What nights and looks read, if not the lake."""
         self.files: dict[str, pd.DataFrame] = {}
         for day in range(1, 4):
             self.write(f"date=2027-01-{10 - day:02}/a", trade(4000, -1440 * day, -1440 * (day - 1)))
 
     def path(self, name: str) -> Path:
-        return self.lake / "edges" / f"{name}.parquet"
+        return self.lake / "edges" / f"{name}.{'csv' if self.form == 'csv' else 'parquet'}"
 
     def write(self, name: str, *rows: pd.DataFrame) -> None:
         self.files[name] = whole = pd.concat(rows, ignore_index=True)
         self.path(name).parent.mkdir(parents=True, exist_ok=True)
-        whole.drop(columns=[] if self.dated else "time").to_parquet(self.folder / "draft", index=False)
-        (self.folder / "draft").rename(self.path(name))
+        whole, draft = whole.drop(columns=[] if self.dated else "time"), self.folder / "draft"
+        if self.form == "delta":
+            table = pa.table(whole.assign(part=name))
+            options = {"mode": "overwrite", "predicate": f"part = '{name}'", "partition_by": "part"}
+            deltalake.write_deltalake(self.lake / "edges", table, **options)
+            return
+        if self.form == "csv":
+            whole.to_csv(draft, index=False)
+            os.utime(draft, (0, 1))  # Nobody is still writing it.
+        else:
+            whole.to_parquet(draft, index=False, use_deprecated_int96_timestamps=self.form == "int96")
+        draft.rename(self.path(name))
 
     def remove(self, *names: str) -> None:
         for name in names:
             del self.files[name]
-            self.path(name).unlink()
+            if self.form == "delta":
+                deltalake.DeltaTable(self.lake / "edges").delete(f"part = '{name}'")
+            else:
+                self.path(name).unlink()
 
     def night(self, run_id: str = "night", **options) -> None:
         options = (
             QUIETLY | ({"workers": None} if (Path(self.home) / "cluster.toml").exists() else {}) | options
         )
-        graphquilt.embed(self.lake, self.home, run_id=run_id, **options).close()
+        graphquilt.embed(self.source or self.lake, self.home, run_id=run_id, **options).close()
 
     def step(self, **options):
         return graphquilt.embed(self.lake, self.home, incremental=True, **QUIETLY | options)
@@ -117,6 +139,26 @@ class Shop:
                 yield pool.submit(follow, source, home, 0.1, self.folder / "state", stop, say)
             finally:
                 stop.set()
+
+    @contextmanager
+    def looking(self, wait: float = 0, folder: Path | None = None) -> Iterator[Callable[..., str]]:
+        """A follower in this process, which looks once when it is called, and returns what it then says."""
+
+        def look(**options) -> str:
+            said.clear()
+            follower.come_to(follower.next_tip())
+            follower.take(follower.find(Input(self.source or self.lake, InputSettings())), **options)
+            return "\n".join(said)
+
+        said: list[str] = []
+        with (
+            connected(Home(self.home)) as (ledger, blobs),
+            closing(Follower(ledger, blobs, said.append, is_following=True, folder=folder)) as follower,
+            mock.patch.multiple(waiting, WAIT_SECONDS=wait),
+            mock.patch("graphquilt.following.follower._SECONDS_FOR_OLD_FILES", 600),
+            mock.patch("graphquilt.inputs.folders._SHARE_FOR_LISTING", math.inf),
+        ):
+            yield look
 
     @contextmanager
     def followed(self, *words: object, **environment: str) -> Iterator["Followed"]:

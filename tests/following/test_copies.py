@@ -9,19 +9,21 @@ import graphquilt
 from graphquilt.following import copies
 from graphquilt.storage.bucket import Bucket
 from tests.earlier_homes import command
-from tests.following.shop import Shop, hour, purchases, trade
+from tests.following.shop import Shop, eventually, hour, purchases, trade
 
 YESTERDAY, TODAY = "date=2027-01-09", "date=2027-01-10"
 WRONG_CLOCK = purchases([1, 2, 3], 1, 400 * 1440)
 
 
-def after_one_step(shop: Shop, how: str = "follow"):
+def after_one_step(shop: Shop, how: str = "follow", expected=None):
     if how == "incremental":
         with shop.step() as run:
             assert run.night == "night"
         return shop.degrees()
     with shop.followed() as follower:
         follower.says("step night.1")
+        if not shop.dated and expected:  # Rows that happen to repeat others wait for a while.
+            eventually(lambda: shop.degrees().total() >= expected.total())
         return shop.degrees()
 
 
@@ -35,7 +37,7 @@ def test_a_copy_of_the_nights_rows_is_not_counted_again(tmp_path, dated, how):
     expected = shop.expected()
     shop.write(f"{YESTERDAY}/compacted", shop.files[f"{YESTERDAY}/a"], WRONG_CLOCK)
     shop.write(f"{YESTERDAY}/piece", shop.files[f"{YESTERDAY}/a"][:50])
-    assert after_one_step(shop, how) == expected
+    assert after_one_step(shop, how, expected) == expected
 
 
 @pytest.mark.parametrize("history", ["plain", "rolled back", "restored", "low disk"])

@@ -115,7 +115,7 @@ def test_a_flaw_in_an_old_folder_stops_no_step(shop):
     shop.path("date=2027-01-01/empty").touch()
     with shop.followed() as follower:
         feed(shop, 0)
-        follower.says("the folders of earlier days are not listed")
+        follower.says("date=2027-01-01/empty.parquet: the file is empty")
 
 
 def test_a_late_file_in_an_old_folder_is_taken(shop):

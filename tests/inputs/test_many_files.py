@@ -9,6 +9,7 @@ import pytest
 
 from graphquilt.inputs import files, snapshot, splits
 from graphquilt.inputs.snapshot import take_snapshot
+from graphquilt.inputs.splits import FileOutline, divide
 from graphquilt.settings import InputSettings
 
 SETTINGS = InputSettings(since="2020-01-01")
@@ -53,3 +54,8 @@ def test_copying_a_batch_at_a_time_changes_nothing(tmp_path, blobs, monkeypatch)
     in_batches = take_snapshot(graph := lake(tmp_path / "lake", 200), blobs, "any", SETTINGS)
     monkeypatch.setattr(snapshot, "_FILES_COPIED_AT_ONCE", 1000)
     assert take_snapshot(graph, blobs, "any", SETTINGS) == in_batches
+
+
+def test_a_graph_may_have_thousands_of_tables():
+    outlines = [FileOutline(f"table {at}", "a.parquet", [5]) for at in range(3000)]
+    assert [[rows.file for rows in split] for split in divide(outlines)] == [[at] for at in range(3000)]

@@ -375,16 +375,21 @@ def test_the_server_keeps_its_list_if_the_next_looks_cut_until_that_proves_its_e
         eventually(lambda: size() == 50)
 
 
-def test_a_sound_list_that_looks_cut_is_taken_once_the_next_ends_alike(tmp_path, file):
-    def served(ids):
-        watcher._take("".join(f"{id}\n" for id in ids).encode(), run, 0)
-        return len(watcher.latest.value)
+def test_a_list_that_looks_cut_is_doubted_only_for_a_while(tmp_path, file, monkeypatch):
+    def lines(ids):
+        return "".join(f"{id}\n" for id in ids)
 
-    publish(tmp_path / "home", random_nodes(product=range(400)))
-    with graphquilt.open(tmp_path / "home") as run:
-        watcher = StockWatcher("product", file(""), Mock())
-        assert served(range(400)) == served(range(300)) == served(range(300)) == served(range(280)) == 400
-        assert served(range(1, 280)) == 279
+    publish(home := tmp_path / "home", random_nodes(product=range(400)))
+    stock = file(lines(range(400)))
+    with graphquilt.open(home) as run:
+        watcher = StockWatcher("product", stock, Mock())
+        for ids in range(400), range(300), range(300), range(280), range(1, 280):
+            watcher._take(lines(ids).encode(), run, 0)
+            assert len(watcher.latest.value) == 400
+    monkeypatch.setattr("graphquilt.serving.stock.DOUBT_SECONDS", 1)
+    with serving(home, only={"product": stock}) as client:
+        file(lines(range(300)), "new").replace(stock)
+        eventually(lambda: client.get("/v1/run").json()["stock"]["product"] == 300)
 
 
 def test_an_excluded_id_is_read_as_in_a_file_or_is_refused(home):

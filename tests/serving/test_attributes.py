@@ -1,14 +1,18 @@
 """A request's `where` gives the exact best among the matches, from whichever run and table are current."""
 
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from types import SimpleNamespace
 
+import deltalake
 import pandas as pd
 import pytest
 
 import graphquilt
 from graphquilt import UsageError
+from graphquilt.serving import attributes
 from tests.earlier_homes import command
 from tests.following.shop import PRODUCTS, Shop, hour, purchases
 from tests.inputs.reading import upload
@@ -151,3 +155,40 @@ def test_strings_that_differ_only_as_numbers_would_not_stay_apart(tmp_path):
     pd.DataFrame({"id": [1, 2, 3], "release": ["1.1", "1.10", "7.0"]}).to_parquet(file)
     with serving(home, attributes={"product": file}) as client:
         assert [offered(client, {"release": each}, ids=[1]) for each in (1.1, "1.10", 7)] == [[1], [2], [3]]
+
+
+@pytest.mark.parametrize("form", ["delta", "renamed"])
+def test_a_table_that_has_changed_at_every_look_is_still_read(tmp_path, monkeypatch, form):
+    def change(aisle: str) -> None:
+        table = pd.DataFrame({"id": [1], "aisle": [aisle]})
+        if form == "delta":
+            deltalake.write_deltalake(source, table, mode="overwrite")
+        else:
+            table.to_parquet(tmp_path / "draft")
+            (tmp_path / "draft").rename(source)
+
+    monkeypatch.setattr(attributes, "_LONGEST_WAIT_SECONDS", 0.01)
+    watcher = attributes.AttributesWatcher("product", str(source := tmp_path / "catalogue"), 0)
+    for aisle in "abcd":
+        change(aisle)
+        watcher.look()
+        time.sleep(0.02)
+    assert len(watcher.latest.value.matching((("aisle", ("c", "d")),))[0]) == 1
+
+
+def test_a_slow_listing_brings_no_long_rest(tmp_path, monkeypatch):
+    def slowly(*arguments, **options):
+        clock[0] += 2
+        return list_tables(*arguments, **options)
+
+    clock, list_tables = [1.0], attributes.list_tables
+    monkeypatch.setattr(attributes, "list_tables", slowly)
+    monkeypatch.setattr(attributes, "time", SimpleNamespace(monotonic=lambda: clock[0], time=time.time))
+    (file := tmp_path / "catalogue.csv").write_text("id,aisle\n1,a\n")
+    watcher = attributes.AttributesWatcher("product", str(file), 0)
+    for second in range(6):
+        if second == 2:
+            file.write_text("id,aisle\n1,bb\n")
+        watcher.look()
+        clock[0] += 1
+    assert len(watcher.latest.value.matching((("aisle", ("bb",)),))[0]) == 1

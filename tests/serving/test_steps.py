@@ -8,6 +8,7 @@ from graphquilt.home.setup import create_reader
 from graphquilt.pin import connected
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.stepping import StepWriter
+from graphquilt.runs.steps import Steps
 from tests.local_cluster import eventually
 from tests.published_steps import step
 from tests.serving.scenes import Traffic, publish_night, roll_back, serving, workers_of
@@ -51,12 +52,13 @@ def test_a_new_night_waits_for_a_live_follower_to_catch_up_and_for_no_other(tmp_
     publish_night(tmp_path, 1)
     first, _ = step(tmp_path, latest=200, product=[2000])
     with serving(tmp_path) as client, connected(Home(tmp_path)) as (ledger, blobs):
-        with closing(StepWriter(ledger, blobs, followed=True)):
+        with closing(StepWriter(ledger, blobs, followed=True)) as follower:
             publish_night(tmp_path, 2)
             step(tmp_path, latest=150, product=[1000])
             time.sleep(5)
             assert served(client) == first
-            caught_up, _ = step(tmp_path, latest=200, product=[2000])
+            caught_up, _ = step(tmp_path, latest=160, product=[2000])  # Times do not decide it.
+            follower.has_caught_up(Steps(ledger).tip())
             eventually(lambda: served(client) == caught_up)
             roll_back(tmp_path)
             eventually(lambda: served(client) == "night-2")
@@ -64,6 +66,24 @@ def test_a_new_night_waits_for_a_live_follower_to_catch_up_and_for_no_other(tmp_
             eventually(lambda: 2000 in offered(client))
             publish_night(tmp_path, 3)
         eventually(lambda: served(client) == "night-3")
+
+
+def test_a_return_to_a_later_night_does_not_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(RunRecord, "newest_edge", 100)
+    for number in 1, 2:
+        publish_night(tmp_path, number)
+    roll_back(tmp_path)
+    bad, _ = step(tmp_path, latest=200, product=[2000])
+    with (
+        serving(tmp_path) as client,
+        connected(Home(tmp_path)) as (ledger, blobs),
+        closing(StepWriter(ledger, blobs, followed=True)),
+    ):
+        assert served(client) == bad
+        for number in 1, 2:  # The scene's nights were begun without that.
+            ledger.take_order(f"night-{number}", "lake")
+        ledger.roll_back("night-2")
+        eventually(lambda: served(client) == "night-2")
 
 
 def test_no_answer_fails_is_mixed_or_goes_back_while_steps_are_taken_and_machines_fail(cluster, tmp_path):

@@ -27,7 +27,7 @@ def print_status(status: RunStatus) -> None:
         aside = f", and set {step.set_aside:,} aside" if step.set_aside else ""
         echo(f"it is step {step.number:,} on run {step.night}. The steps took {step.edges:,} rows{aside}")
         if step.reason:
-            echo(warning(step.reason))
+            echo(f"warning: {step.reason}")
         echo("but for the newest edge, the counts, the digest and the exports, the rest is of that night")
     if status.date:
         echo(f"its date is {status.date}")

@@ -23,6 +23,7 @@ import psutil
 from graphquilt import children
 from graphquilt.errors import UsageError
 from graphquilt.home import Home
+from graphquilt.paths import with_our_imports
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,9 @@ def child(
 ) -> Iterator[subprocess.Popen[bytes]]:
     """Start a process in our own group. It is killed when the block ends, or when we die."""
     die_with_parent = partial(children.die_with, os.getpid())
-    with subprocess.Popen(command, stdin=stdin, env=env, preexec_fn=die_with_parent) as process:
+    with subprocess.Popen(
+        command, stdin=stdin, env=with_our_imports(env), preexec_fn=die_with_parent
+    ) as process:
         _children.add(process.pid)
         try:
             yield process

@@ -7,17 +7,17 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from pydantic import ConfigDict
+from pydantic import ConfigDict, Field
 
 from graphquilt.dataflow.transport import Shuffle, pack_sections, unpack_sections
 from graphquilt.errors import BadInputError
-from graphquilt.following.copies import Earlier, Piece, Reading
+from graphquilt.following.copies import span_of
+from graphquilt.following.known_rows import Piece, Readable
 from graphquilt.inputs.erased import Erased
-from graphquilt.inputs.roster import ANY_TIME, Seen
+from graphquilt.inputs.roster import FileKey, Seen
 from graphquilt.inputs.rows import CheckedRows
 from graphquilt.inputs.schema import ENDS
-from graphquilt.inputs.spans import Span
-from graphquilt.kernels.columns import I32, I64
+from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import take
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
@@ -25,6 +25,7 @@ from graphquilt.method.recency import UNDATED
 from graphquilt.method.spring import Rows
 from graphquilt.method.weights import lifted, logarithms
 from graphquilt.pipeline.index.labels import MOST_RELATIONS, MOST_TYPES, check_count
+from graphquilt.pipeline.index.stray_times import Milestones
 from graphquilt.published.format import NodeType
 from graphquilt.published.scan import are_erased
 from graphquilt.settings import Frozen, InputColumn
@@ -46,12 +47,16 @@ class Facts(Frozen):
     """The night's come first in both."""
     data: BlobRef
     """Its sections are the keys, the rows that were not set aside, and the hashes of each piece."""
+    skipped: list[tuple[FileKey, int]] = Field(default_factory=list)
+    """How many bad rows each file had, if any."""
+    marks: Milestones | None = None
+    """Of the night's rows, and of all the steps' up to this one."""
 
     def read(self, blobs: Blobs) -> tuple[Keys, Rows]:
         keys, rows = blobs.read_sections([(self.data, _KEYS), (self.data, _ROWS)])
         return unpack_sections(Keys, [keys]).rows.with_hashes(), unpack_sections(Rows, [rows]).rows
 
-    def earlier(self, blobs: Blobs, erased: Erased) -> Earlier:
+    def readable(self, blobs: Blobs, erased: Erased) -> list[Readable]:
         """Less the rows of the nodes that have been `erased` since."""
 
         def read(section: int) -> I64:
@@ -66,15 +71,14 @@ class Facts(Frozen):
         is_erased = are_erased(erased, dict(enumerate(self.types)), keys)
         rows = rows.where(is_erased[rows.sources] | is_erased[rows.targets])
         gone = _row_hashes(keys.hashes([kind.name for kind in self.types]), rows, self.relations)
-        pieces: Earlier = []
-        for at, piece in enumerate(self.pieces, _FIRST_PIECE):
-            pieces.append((Piece.of(piece.file, piece.span, read_staying(at)), partial(read_staying, at)))
-        return pieces
+        return [
+            (piece._replace(rows=len(read_staying(at))), partial(read_staying, at))
+            for at, piece in enumerate(self.pieces, _FIRST_PIECE)
+        ]
 
 
 class _Read(NamedTuple):
-    piece: Piece
-    hashes: I64
+    file: FileKey
     keys: Keys
     """Every source, and then every target."""
     rows: Rows
@@ -86,8 +90,10 @@ class Batch:
     def __init__(self, types: dict[str, bool], relations: list[str], factors: Mapping[str, float]) -> None:
         self.types, self.relations, self._factors = dict(types), list(relations), factors
         self.files: list[Seen] = []
-        self._read: list[_Read] = []
-        self.rows = 0
+        self.skipped: dict[FileKey, int] = {}
+        self.read: list[_Read] = []
+        self._pieces: list[tuple[Piece, I64]] = []
+        self.rows = self.copies = 0
 
     @property
     def strings(self) -> set[str]:
@@ -95,32 +101,32 @@ class Batch:
 
     @property
     def pieces(self) -> list[Piece]:
-        return [each.piece for each in self._read]
+        return [piece for piece, _ in self._pieces]
 
-    def add(self, reading: Reading, checked: CheckedRows, recorded: Earlier) -> None:
+    def hashes_and_times(self, checked: CheckedRows) -> I64:
+        """Of the useful ones among these rows."""
+        _, rows, whole, kept = self._parsed(checked, dict(self.types), list(self.relations))
+        return np.stack([whole[kept], rows.times[kept]])
+
+    def add(self, file: FileKey, checked: CheckedRows, chosen: Mask) -> Readable:
+        """Some of the useful rows, of which at least one is chosen."""
         types, relations = dict(self.types), list(self.relations)
         keys, rows, whole, kept = self._parsed(checked, types, relations)
-        if not len(kept):
-            return
-        span = Span(int(rows.times.min()), int(rows.times.max())) if "time" in checked.columns else ANY_TIME
-        earlier = recorded + [(each.piece, each.hashes.view) for each in self._read]
-        kept = kept[~reading.copies(earlier, whole[kept], rows.times[kept], span)]
-        if not len(kept):
-            return
-        self.types, self.relations, self.rows = types, relations, self.rows + len(kept)
-        self._read.append(
-            _Read(reading.piece(span, whole[kept]), whole[kept], keys, rows.take(np.sort(kept)))
-        )
+        self.types, self.relations = types, relations
+        rows, hashes = rows.take(kept[chosen]), np.sort(whole[kept[chosen]])
+        self.read.append(_Read(file, keys, rows))
+        self.rows += len(hashes)
+        return self.note(Piece(file, span_of(rows.times), len(hashes)), hashes)
 
-    def hashes_of(self, checked: CheckedRows) -> I64:
-        """Those by which `add` would know these rows, in ascending order."""
-        _, _, whole, kept = self._parsed(checked, dict(self.types), list(self.relations))
-        return np.asarray(whole[kept])
+    def note(self, piece: Piece, hashes: I64) -> Readable:
+        self._pieces.append((piece, hashes))
+        self.copies += len(hashes) * piece.are_copies
+        return piece, hashes.view
 
     def _parsed(
         self, checked: CheckedRows, types: dict[str, bool], relations: list[str]
     ) -> tuple[Keys, Rows, I64, I64]:
-        """The last two are each row's hash, and the useful rows in the order of those."""
+        """The last two are each row's hash, and which rows are useful."""
         columns, count = checked.columns, len(checked.columns["src"])
         keys = Keys.joined([_keys(checked, ids, label, types) for ids, label in ENDS["edges"].items()])
         names = columns["relation"].dictionary.to_pylist()
@@ -135,29 +141,41 @@ class Batch:
         logs = logarithms(*lifted(np.where(is_useful, weights, 1)))
         rows, kept = Rows(places[0], places[1], codes, logs, times), np.flatnonzero(is_useful)
         whole = _row_hashes(key_hashes, rows, relations)
-        return keys, rows, whole, kept[np.argsort(whole[kept])]
+        return keys, rows, whole, kept
 
     def joined(self) -> tuple[Keys, Rows, I32]:
-        """The distinct keys, the rows in order of time, and the piece that each is of."""
-        keys = Keys.joined([each.keys for each in self._read])
+        """The distinct keys, the rows in order of time, and the place in `read` of each."""
+        keys = Keys.joined([each.keys for each in self.read])
         firsts, places = keys.distinct()
-        starts = np.cumsum([0, *(len(each.keys) for each in self._read)])
-        pieces = np.arange(len(self._read), dtype=np.int32).repeat([each.piece.rows for each in self._read])
-        rows = Rows.concatenated([Rows.empty(), *(each.rows for each in self._read)])
+        starts = np.cumsum([0, *(len(each.keys) for each in self.read)])
+        pieces = np.arange(len(self.read), dtype=np.int32).repeat(
+            [len(each.rows.times) for each in self.read]
+        )
+        rows = Rows.concatenated([Rows.empty(), *(each.rows for each in self.read)])
         rows = replace(
             rows, sources=places[rows.sources + starts[pieces]], targets=places[rows.targets + starts[pieces]]
         )
         order = np.argsort(rows.times, kind="stable")
         return keys.take(firsts), rows.take(order), pieces[order]
 
-    def recorded(self, blobs: Blobs, space: str, keys: Keys, rows: Rows, types: list[NodeType]) -> Facts:
+    def recorded(
+        self, blobs: Blobs, space: str, keys: Keys, rows: Rows, types: list[NodeType], marks: Milestones
+    ) -> Facts:
         sections = [
             *pack_sections(Shuffle(keys.without_hashes(), np.array([0, len(keys)]))),
             *pack_sections(Shuffle(rows, np.array([0, len(rows.times)]))),
-            *(each.hashes for each in self._read),
+            *(hashes for _, hashes in self._pieces),
         ]
         data = blobs.put_sections(space, sections)
-        return Facts(files=self.files, pieces=self.pieces, types=types, relations=self.relations, data=data)
+        return Facts(
+            files=self.files,
+            pieces=self.pieces,
+            types=types,
+            relations=self.relations,
+            data=data,
+            marks=marks,
+            skipped=list(self.skipped.items()),
+        )
 
 
 def _row_hashes(key_hashes: I64, rows: Rows, relations: Sequence[str]) -> I64:

@@ -1,165 +1,159 @@
 """Telling the rows that a compaction or a rewrite brings again, from edges that have really been repeated.
 
-Each is compared with the rows that the night and its steps have read. A file's repeats of those are copies if
-their file has gone, if they are most of that file, or if they are nearly all of this one. So a compaction is
-seen even while its originals are still there. Times only say which earlier files are worth reading.
+A file is judged whole, against the rows that the night and its steps have dealt with. Of its rows, in turn:
+
+1. those that steps have had from it before are done with;
+2. a known file that it repeats wholly excuses each of its rows once, and so does one that has gone;
+3. those that repeat a file which is still there *wait*, since that may be about to go;
+4. the others are new.
+
+Times only say which earlier files are worth reading. See journal/a-file-excuses-its-rows-once.md.
 """
 
-import os
-import tempfile
-from collections.abc import Callable, Container
-from functools import partial
-from pathlib import Path
-from typing import NamedTuple, TypeAlias
+from collections.abc import Iterable
+from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 
-from graphquilt.inputs.arrivals import Arrivals
-from graphquilt.inputs.roster import Entry, FileKey
+from graphquilt.following.known_rows import KnownRows, Piece
+from graphquilt.inputs.arrivals import Found
+from graphquilt.inputs.roster import FileKey
 from graphquilt.inputs.spans import Span
 from graphquilt.kernels.columns import F64, I64, Mask
 from graphquilt.method.recency import UNDATED
+from graphquilt.storage.grouping import grouped
 
-_SAMPLED = 16
 _NEARLY_ALL = 0.9
+ALWAYS_COMPARED = 2_000_000
+"""Among more of the night's rows of the same times, a file is read only if it may have been copied."""
 MOST_COMPARED = 30_000_000
 """So many of the night's rows take about half a minute to read."""
 
 
-class Piece(NamedTuple):
-    """Some rows of one file that the night or a step has dealt with."""
+class Verdict(NamedTuple):
+    is_new: Mask
+    is_repeat: Mask
+    """These wait."""
+    has_little_else: bool
+    """If so, they do for as long as their `originals` stay."""
+    originals: set[FileKey]
+    copies: Piece
+    """What the step must record of the rows that are excused, with these hashes."""
+    hashes: I64
+    in_doubt: int
+    """So many rows are left out, though they may be new."""
 
-    file: FileKey
-    span: Span
-    rows: int
-    sample: list[int]
-    """The lowest of their hashes."""
-
-    @classmethod
-    def of(cls, file: FileKey, span: Span, hashes: I64) -> "Piece":
-        return cls(file, span, len(hashes), hashes[:_SAMPLED].tolist())
+    @property
+    def has_copies(self) -> bool:
+        return bool(self.copies.rows or self.copies.inherits)
 
 
-Earlier: TypeAlias = list[tuple[Piece, Callable[[], I64]]]
-"""Each with a function that gives the hashes of its rows, in ascending order."""
+def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found, end: float) -> Verdict:
+    """`end` is the night's."""
+    order = np.argsort(hashes)
+    ascending = hashes[order]
+    starts = np.flatnonzero(np.diff(ascending, prepend=~ascending[:1]))
+    distinct, wanted = ascending[starts], np.diff(starts, append=len(hashes))
+    unread = _read_what_it_may_copy(file, np.sort(times), known, found, end)
+    matches = _matches(file, distinct, span_of(times), known, found)
+
+    def places(pieces: Iterable[int]) -> I64:
+        return np.concatenate([starts[:0], *(matches[at] for at in pieces)])
+
+    def count(pieces: Iterable[int]) -> I64:
+        return np.bincount(places(pieces), minlength=len(distinct))
+
+    by_owner = grouped((known.owners[at], at) for at in matches)
+    own = by_owner.pop(file, [])
+    left, inherits = (wanted - count(own)).clip(min=0), []
+    spent = count(at for at in matches if known.pieces[at].are_copies and known.owners[at] not in found.gone)
+    for owner in sorted(by_owner, key=lambda each: (each not in found.gone, each)):
+        if sum(len(matches[at]) for at in by_owner[owner]) < sum(
+            known.pieces[at].rows for at in known.owned[owner]
+        ):
+            continue
+        rows, counts = np.unique(places(by_owner[owner]), return_counts=True)
+        if (counts <= left[rows]).all() and not (owner in found.gone and spent[rows].any()):
+            left[rows] -= counts
+            inherits.append(owner)
+            own += by_owner.pop(owner)
+
+    others = [at for pieces in by_owner.values() for at in pieces]
+    gone = [at for at in others if known.owners[at] in found.gone]
+    staying = sorted(set(others).difference(gone))
+    credit = count(at for at in gone if not known.pieces[at].are_copies)
+    credit -= count(at for at in own + staying if known.pieces[at].are_copies)
+    copies = credit.clip(0, left)
+    left -= copies
+    doubtful = left * _in_doubt(times, known.spans(unread), end)[order[starts]] if unread else left * 0
+    left -= doubtful
+    repeats = np.minimum(left, count(staying))
+
+    beside = [at for at in own if known.pieces[at].file != file and known.pieces[at].file not in found.gone]
+    elsewhere = np.minimum(wanted, count(staying + beside) + doubtful).sum()
+    ranks = np.arange(len(hashes)) - starts.repeat(wanted)
+    is_new, is_left = np.empty((2, len(hashes)), np.bool_)
+    is_new[order], is_left[order] = ranks < (left - repeats).repeat(wanted), ranks < left.repeat(wanted)
+    excused = distinct.repeat(copies)
+    their_times = times[order[starts[copies > 0]]] if len(excused) else times
+    return Verdict(
+        is_new=is_new,
+        is_repeat=is_left & ~is_new,
+        has_little_else=bool(elsewhere >= _NEARLY_ALL * len(hashes)),
+        originals={known.owners[at] for at in staying} | {known.pieces[at].file for at in beside},
+        copies=Piece(file, span_of(their_times), len(excused), are_copies=True, inherits=tuple(inherits)),
+        hashes=excused,
+        in_doubt=int(doubtful.sum()),
+    )
 
 
-class NightRows:
-    """The hashes of the rows that the night read. A file's are made when first needed, and kept on disk."""
+def span_of(times: I64) -> Span:
+    return Span(int(times.min()), int(times.max()))
 
-    def __init__(
-        self, arrivals: Arrivals, read: Callable[[Entry], list[I64] | None], folder: Path | None
-    ) -> None:
-        self._entries, self._end, self._read = (
-            [each for each in arrivals.roster if each.rows],
-            arrivals.end,
-            read,
-        )
-        self._spans = np.floor([arrivals.span_read(each) for each in self._entries]).reshape(-1, 2)
-        self._tables = {each.seen.table for each in self._entries}
-        self._file = tempfile.TemporaryFile(dir=folder)  # noqa: SIM115
-        self._pieces: dict[int, Earlier | None] = {}
-        self._erased = ""
 
-    def turn_to(self, erased: str) -> None:
-        """The digest of the list of erased nodes, whose rows `read` leaves out."""
-        if erased != self._erased:
-            self._erased = erased
-            self._pieces.clear()
-            self._file.truncate(0)
+def _read_what_it_may_copy(
+    file: FileKey, times: I64, known: KnownRows, found: Found, end: float
+) -> list[int]:
+    """Returns the pieces that are too many to be read, or are not to be had. The times are in order."""
+    pieces, owners, shared = known.pieces, known.owners, known.unread_among(times)
+    may_share = cache(partial(found.may_share_rows, file[0]))
+    near = [at for at in shared if may_share(owners[at][0])]
+    of_the_night, too_many = [at for at in near if at < known.of_the_night], []
+    of_steps = near[len(of_the_night) :]
+    # After an erasure, only reading a file tells how many rows it still has.
+    is_dear = not known.has_erasures and sum(pieces[at].rows for at in of_the_night) > ALWAYS_COMPARED
+    if is_dear and np.mean(_within(times, known.spans(of_the_night))) < _NEARLY_ALL:
+        of_the_night = [
+            at
+            for at in of_the_night
+            if owners[at] == file or owners[at] in found.gone or 2 * shared[at] > pieces[at].rows
+        ]
+    is_late = times[0] > UNDATED and times[-1] <= end
+    if is_late and sum(pieces[at].rows for at in of_the_night) > MOST_COMPARED:
+        of_the_night, too_many = [], of_the_night
+    return too_many + [at for at in of_the_night + of_steps if not known.read(at)]
 
-    def close(self) -> None:
-        self._file.close()
 
-    def behind(
-        self, table: str, times: I64, is_repeat: Mask, gone: Container[FileKey]
-    ) -> tuple[Earlier, Mask]:
-        """The pieces of which these rows may be copies, and the rows for which that cannot be found out."""
-        ordered = np.sort(times)
-        counts = ordered.searchsorted(self._spans[:, 1], "right") - ordered.searchsorted(self._spans[:, 0])
-        near = np.flatnonzero(counts).tolist()
-        if table in self._tables:
-            near = [at for at in near if self._entries[at].seen.table == table]
-        # After an erasure, only reading a file tells how many rows it still has.
-        if not self._erased and np.mean(is_repeat | _within(times, self._spans[near])) < _NEARLY_ALL:
-            near = [at for at in near if self._file_of(at) in gone or 2 * counts[at] > self._entries[at].rows]
-        is_late = ordered[0] > UNDATED and ordered[-1] <= self._end
-        if is_late and sum(self._entries[at].rows for at in near) > MOST_COMPARED:
-            return [], _within(times, self._spans[near])
-        pieces = [piece for at in near for piece in self._pieces_of(at) or ()]
-        unread = self._spans[[at for at in near if self._pieces[at] is None]]
-        if np.median(times) > self._end:  # A wrong clock in a file that is lost must not hide all new rows.
-            unread[(unread[:, 1] > self._end) & (unread[:, 1] != ordered[-1]), 1] = self._end
-        return pieces, _within(times, unread[unread[:, 0] <= unread[:, 1]])
+def _matches(file: FileKey, distinct: I64, span: Span, known: KnownRows, found: Found) -> dict[int, I64]:
+    """By piece, the place among the distinct hashes of each of its rows that has one of them."""
+    pieces, places = known.matches(distinct, span)
+    order = np.argsort(pieces, kind="stable")
+    numbers, starts = np.unique(pieces[order], return_index=True)
+    may_share = cache(partial(found.may_share_rows, file[0]))
+    return {
+        at: own
+        for at, own in zip(numbers.tolist(), np.split(places[order], starts)[1:], strict=True)
+        if not known.is_void(at) and may_share(known.owners[at][0])
+    }
 
-    def _file_of(self, at: int) -> FileKey:
-        return self._entries[at].seen[:3]
 
-    def _pieces_of(self, at: int) -> Earlier | None:
-        if at not in self._pieces:
-            parts = self._read(self._entries[at])
-            self._pieces[at] = None if parts is None else [self._kept(at, part) for part in parts]
-        return self._pieces[at]
-
-    def _kept(self, at: int, hashes: I64) -> tuple[Piece, Callable[[], I64]]:
-        start = self._file.seek(0, os.SEEK_END)
-        self._file.write(hashes.data)
-        piece = Piece(self._file_of(at), self._entries[at].seen.span, len(hashes), [])
-        return piece, partial(self._load, start, len(hashes))
-
-    def _load(self, start: int, count: int) -> I64:
-        self._file.seek(start)
-        return np.frombuffer(self._file.read(8 * count), np.int64)
+def _in_doubt(times: I64, unread: F64, end: float) -> Mask:
+    if np.median(times) > end:  # A wrong clock in a file that is lost must not hide all new rows.
+        unread[(unread[:, 1] > end) & (unread[:, 1] != times.max()), 1] = end
+    return _within(times, unread[unread[:, 0] <= unread[:, 1]])
 
 
 def _within(times: I64, spans: F64) -> Mask:
     starts, ends = np.sort(spans.T)
     return np.asarray(starts.searchsorted(times, "right") > ends.searchsorted(times))
-
-
-class Reading:
-    """One file, which may come in several parts."""
-
-    def __init__(self, file: FileKey, gone: Container[FileKey], night: NightRows) -> None:
-        self._file, self._gone, self._night = file, gone, night
-        self._pieces, self._has_copies = 0, False
-        self.in_doubt = 0
-        """So many of its rows were left out, though they may be new."""
-
-    def piece(self, span: Span, hashes: I64) -> Piece:
-        self._pieces += 1
-        return Piece.of(self._file, span, hashes)
-
-    def copies(self, earlier: Earlier, hashes: I64, times: I64, span: Span) -> Mask:
-        """Which of a part's rows are copies, or may be. Their hashes are in ascending order."""
-        pieces = [
-            (piece, read)
-            for piece, read in earlier[: len(earlier) - self._pieces]
-            if piece.span.earliest <= span.latest and span.earliest <= piece.span.latest
-        ]
-        repeats = np.arange(len(hashes)) - hashes.searchsorted(hashes)
-        anywhere, surely = np.zeros((2, len(hashes)), np.int64)
-
-        def compare(pieces: Earlier) -> None:
-            for piece, read in pieces:
-                counts = _counts(read(), hashes)
-                anywhere[:] += counts
-                if piece.file in self._gone or 2 * np.count_nonzero(repeats < counts) > piece.rows:
-                    surely[:] += counts
-
-        # Most files repeat nothing, which the samples show without a read.
-        samples = np.array([each for piece, _ in pieces for each in piece.sample], np.int64)
-        is_suspect = any(piece.file in self._gone or piece.rows > 2 * len(hashes) for piece, _ in pieces)
-        if self._has_copies or is_suspect or _counts(hashes, samples).any():
-            compare(pieces)
-        of_the_night, in_doubt = self._night.behind(self._file[0], times, repeats < anywhere, self._gone)
-        compare(of_the_night)
-        is_whole = np.mean(in_doubt | (repeats < anywhere)) >= _NEARLY_ALL
-        are_copies = repeats < (anywhere if self._has_copies or is_whole else surely)
-        self._has_copies |= bool(are_copies.any())
-        self.in_doubt += int(np.count_nonzero(in_doubt & ~are_copies))
-        return are_copies | in_doubt
-
-
-def _counts(ascending: I64, wanted: I64) -> I64:
-    return ascending.searchsorted(wanted, side="right") - ascending.searchsorted(wanted)

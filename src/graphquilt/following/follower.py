@@ -6,9 +6,11 @@ again for itself, and then looks for what is still new.
 
 import math
 import time
-from collections.abc import Callable, Collection
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
+from functools import partial
+from itertools import compress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -16,20 +18,26 @@ import numpy as np
 
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import BadInputError
+from graphquilt.following import waiting
 from graphquilt.following.batch import Batch, Facts
-from graphquilt.following.copies import Earlier, NightRows, Reading
+from graphquilt.following.copies import judge
+from graphquilt.following.known_rows import KnownRows, Piece, Readable
 from graphquilt.following.night import Night
 from graphquilt.following.pages import PLACED, Pages
 from graphquilt.following.table import KEYED, NodeTable, lock
-from graphquilt.inputs.arrivals import Arrivals, Found
+from graphquilt.following.waiting import Waiting
+from graphquilt.inputs.arrivals import Arrival, Arrivals, ForNowError, Found
 from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.roster import Entry, FileKey
+from graphquilt.inputs.rows import CheckedRows, Tally, by_table, check_tallies
+from graphquilt.inputs.spans import Span
 from graphquilt.kernels.columns import I32, I64, Mask
 from graphquilt.kernels.grouping import group, inverse
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import spring, tuning
 from graphquilt.method.recency import UNDATED
 from graphquilt.method.spring import Nodes, Records, Rows
+from graphquilt.pipeline.index.stray_times import Milestones
 from graphquilt.published.export import stamps
 from graphquilt.published.format import NodeType
 from graphquilt.published.overlay import Touched
@@ -51,7 +59,8 @@ _BYTES_OF_AN_AUDIT: Final = 256 << 20
 _SECONDS_FOR_OLD_FILES: Final = 5
 """In each round, so that a large compaction does not hold up the fresh rows."""
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
-"""Those with fewer rows are checked together."""
+"""Those with fewer rows are checked together, if they cannot be checked alone."""
+_COPIES_OF_A_STEP: Final = 4_000_000
 
 
 class OvertakenError(Exception):
@@ -92,13 +101,15 @@ class Follower:
         self._writer = self._stack.enter_context(closing(StepWriter(ledger, blobs, followed=is_following)))
         if locked := folder and lock(folder):
             self._stack.enter_context(locked)
+        elif folder:  # Whoever has it deletes it in the end.
+            folder = folder.parent
         self._day = self._stack.enter_context(
             closing(NodeTable(folder, "day", _RECORD, is_named=bool(locked)))
         )
         # A copy of the night costs as much as to read its directory twice. A follower will need it for long.
         pages = Pages(folder, is_named=bool(locked), patience=0.02 if is_following else 2)
         self._pages = self._stack.enter_context(closing(pages))
-        self._folder, self._of_the_night = folder, self._stack.enter_context(ExitStack())
+        self._folder, self._known = folder, KnownRows(folder)
         self._erased = Erased()
         self._to_replace: dict[str, int] | None = None
         self._has_files = bool(locked)
@@ -140,27 +151,45 @@ class Follower:
         night = self.night
         snapshot = night.record.spec.snapshot
         self.arrivals = Arrivals(snapshot, self._blobs, night.times, is_following=self._is_following)
-        self._of_the_night.close()
-        self._night_rows = self._of_the_night.enter_context(
-            closing(NightRows(self.arrivals, self._hashes_of, self._folder))
-        )
         self._noted, self._facts = [], list[Facts]()
-        self._earlier: Earlier = []
         self._types, self._relations = list(night.manifest.types), list(night.manifest.relations)
+        self._waiting = Waiting(waiting.WAIT_SECONDS if self._is_following else 0)
         self._refused.clear()
+        self._skipped: dict[FileKey, int] = {}
+        self._shuffled: dict[FileKey, float] = {}
+        """The error of each file of several parts that has failed the ranking check as a whole."""
+        self._know_again()
 
-    def _hashes_of(self, entry: Entry) -> list[I64] | None:
-        batch = self._batch()
-        return self.arrivals.read_again(entry, batch.strings, self._erased, batch.hashes_of)
+    def _know_again(self) -> None:
+        self._known.clear(has_erasures=bool(self._erased))
+        self._known.record(self._as_piece(entry) for entry in self.arrivals.roster if entry.rows)
+        self._known.of_the_night = len(self._known.pieces)
+        for step, facts in zip(self._noted, self._facts, strict=True):
+            self._known.record(facts.readable(self._blobs, self._erased.since(step.erased)))
 
-    def _note(self, step: Step, facts: Facts) -> None:
-        self._earlier += facts.earlier(self._blobs, self._erased.since(step.erased))
+    def _as_piece(self, entry: Entry) -> Readable:
+        def read() -> I64 | None:
+            batch = self._batch()
+            parts = self.arrivals.read_again(entry, batch.strings, self._erased, batch.hashes_and_times)
+            return None if parts is None else np.sort(_side_by_side(parts)[0])
+
+        span = Span(*np.floor(self.arrivals.span_read(entry)).tolist())
+        if entry.is_dated is not None:
+            span = (
+                Span(max(span.earliest, UNDATED + 1), span.latest)
+                if entry.is_dated
+                else Span(UNDATED, UNDATED)
+            )
+        return Piece(entry.seen[:3], span, entry.rows), read
+
+    def _note(self, step: Step, facts: Facts, *, is_ours: bool = False) -> None:
+        pieces = facts.readable(self._blobs, self._erased.since(step.erased))
+        (self._known.confirm if is_ours else self._known.record)(pieces)
+        self._skipped.update(facts.skipped)
         self._noted.append(step)
         self._facts.append(facts)
         self._types, self._relations = facts.types, facts.relations
-        self.arrivals.begun.update(piece.file for piece in facts.pieces)
-        for seen in facts.files:
-            self.arrivals.note(seen)
+        self.arrivals.note(facts.files, ((piece.file, piece.span) for piece in facts.pieces))
 
     def drop_if_lost(self, missed: Collection[str] = ()) -> bool:
         """The steps' rows are then taken from the input again. A read may have `missed` some digests."""
@@ -188,7 +217,7 @@ class Follower:
         done = names.index(self._day.name) if self._day.name else 0
         for step, facts in zip(self._noted[done:], self._facts[done:], strict=True):
             loaded, rows = self._load(*facts.read(self._blobs), [kind.name for kind in facts.types])
-            loaded = self._moved(loaded, rows, facts.relations)
+            loaded = self._moved(loaded, rows, facts.relations, step.latest)
             self._day.apply(self._name(step), *loaded)
 
     def _note_folder(self, erased: str, forgotten: str) -> None:
@@ -212,56 +241,160 @@ class Follower:
 
     def _learn_of_erasures(self) -> None:
         """A new file loses the erased rows. So must those that it is compared with, or a copy looks new."""
-        erased = Erased.read(self._ledger.catalog, self._erased)
-        if erased.digest != self._erased.digest:
-            self._earlier = [
-                each
-                for step, facts in zip(self._noted, self._facts, strict=True)
-                for each in facts.earlier(self._blobs, erased.since(step.erased))
-            ]
-        self._erased = erased
-        self._night_rows.turn_to(erased.digest)
+        before, self._erased = self._erased, Erased.read(self._ledger.catalog, self._erased)
+        if self._erased.digest != before.digest:
+            try:
+                self._know_again()
+            except BaseException:
+                self._erased = before
+                raise
 
     def find(self, source: Input) -> Found:
-        return self.arrivals.find(*source, self._ledger.catalog)
+        reach, waits = self.tip.record.reach, self._waiting
+        found = self.arrivals.find(
+            source,
+            self._ledger.catalog,
+            -math.inf if reach is None else reach,
+            waits.originals,
+            waits.has_no_news_for,
+        )
+        waits.keep_only(self.arrivals.present.keys())
+        return found
 
     def take(self, found: Found, run_id: str | None = None, should_stop: Callable[[], bool] = bool) -> None:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
         self._learn_of_erasures()
-        batch, faults = self._batch(), list(found.faults)
+        self._known.undo()
+        batch, faults, is_done = self._batch(), list(found.faults), True
         late = time.monotonic() + _SECONDS_FOR_OLD_FILES
         for arrival in found.arrivals:
             is_old = arrival.file and arrival.seen.span.latest <= self.arrivals.end < math.inf
             if self._is_following and is_old and time.monotonic() > late:
+                is_done = False
                 continue
-            reading = Reading(file := arrival.seen[:3], found.gone, self._night_rows)
-            try:
-                if file in self._refused:
-                    raise BadInputError(self._refused[file])
-                for checked in arrival.rows(batch.strings, ROWS_OF_A_STEP, self._erased):
-                    if batch.rows + len(checked.columns["src"]) > ROWS_OF_A_STEP:
-                        self._step(batch, None, commits=self.tip.fence != self._to_replace)
+            with self._set_aside_if_bad(arrival, faults):
+                if refusal := self._refused.get(file := arrival.seen[:3]):
+                    raise BadInputError(refusal)
+                parts, is_finished = self._judged(arrival, found, batch)
+                for checked, chosen in parts:
+                    if batch.rows + chosen.sum() > ROWS_OF_A_STEP or batch.copies > _COPIES_OF_A_STEP:
+                        self._step(
+                            batch, None, commits=self._is_following and self.tip.fence != self._to_replace
+                        )
                         if should_stop():
                             return
                         batch = self._batch()
-                    batch.add(reading, checked, self._earlier)
-                batch.files.append(arrival.seen)
-                if reading.in_doubt:
-                    self._say(
-                        f"warning: {reading.in_doubt:,} rows of {arrival.seen.name} wait for the next night. "
-                        "They may be copies of the last one's, which are too many to compare, or are gone"
-                    )
-            except BadInputError as error:
-                if not self._is_following:
-                    raise
-                faults.append(self._refused.setdefault(file, str(error)))
+                    if chosen.any():
+                        self._known.add(*batch.add(file, checked, chosen))
+                batch.files += [arrival.seen] * is_finished
         for fault in sorted(set(faults) - self._said):
             self._say(f"warning: a file is left out until it changes: {fault}")
         self._said = set(faults)
-        if batch.rows or run_id or (self.tip.step and self.tip.fence == self._to_replace):
+        if batch.pieces or batch.skipped or run_id or (self.tip.step and self.tip.fence == self._to_replace):
             self._step(batch, run_id)
-        for seen in batch.files:
-            self.arrivals.note(seen)
+        self.arrivals.note(batch.files)
+        if is_done:
+            self.has_caught_up(self.tip)
+
+    def has_caught_up(self, tip: Tip) -> None:
+        """Servers wait for this before they turn to a new night."""
+        self._writer.has_caught_up(tip)
+
+    @contextmanager
+    def _set_aside_if_bad(self, arrival: Arrival, faults: list[str]) -> Iterator[None]:
+        try:
+            yield
+        except BadInputError as error:
+            if not self._is_following:
+                raise
+            faults.append(str(error))
+            if not isinstance(error, ForNowError):
+                self._refused[arrival.seen[:3]] = str(error)
+
+    def _judged(
+        self, arrival: Arrival, found: Found, batch: Batch
+    ) -> tuple[Iterable[tuple[CheckedRows, Mask]], bool]:
+        """A file's parts, each with those of its useful rows that count now, and whether that is all of it.
+
+        The batch gets the rows that are excused. A large file is read twice.
+        """
+        file, name = arrival.seen[:3], arrival.seen.name
+        read = partial(arrival.rows, batch.strings, ROWS_OF_A_STEP, self._erased)
+        kept = list(read()) if _rows_of(arrival) <= ROWS_OF_A_STEP else []
+        stride = -(-_rows_of(arrival) // (ROWS_OF_A_STEP // 2 or 1))
+        hashed, sample, tallies = [], self._batch(), {}
+        for checked in kept or read():
+            hashed.append(batch.hashes_and_times(checked))
+            tallies[id(checked.tally)] = checked.tally
+            if not kept and (chosen := np.arange(hashed[-1].shape[1]) % stride == 0).any():
+                sample.add(file, checked, chosen)
+        hashes, times = _side_by_side(hashed)
+        verdict = judge(file, hashes, times, self._known, found, self.arrivals.end) if len(hashes) else None
+        for tally in by_table(tallies.values()):
+            self._count_bad_rows(file, tally, batch, found, has_copies=bool(verdict and verdict.has_copies))
+        if verdict is None:
+            return (), True
+        if sample.rows and verdict.is_new.any():
+            self._check_whole(file, sample)
+        if verdict.has_copies:
+            self._known.add(*batch.note(verdict.copies, verdict.hashes))
+        if verdict.in_doubt:
+            self._say(
+                f"warning: {verdict.in_doubt:,} rows of {name} wait for the next night. "
+                "They may be copies of the last one's, which are too many to compare, or are gone"
+            )
+        if (wait := self._waiting.begin_or_end(file, verdict)) and wait.is_for_good:
+            self._say(
+                f"warning: {name} does little but repeat rows of {min(verdict.originals)[1]} or others. "
+                f"So {verdict.is_repeat.sum():,} of its rows are left out while those stay"
+            )
+        counts = verdict.is_new if wait else verdict.is_new | verdict.is_repeat
+        by_part = np.split(counts, np.cumsum([each.shape[1] for each in hashed[:-1]], dtype=np.int64))
+        return zip(kept or read(), by_part, strict=True) if counts.any() or kept else (), not wait
+
+    def _count_bad_rows(
+        self, file: FileKey, tally: Tally, batch: Batch, found: Found, *, has_copies: bool
+    ) -> None:
+        """The limit is for a table, from its night on. A copy of a file has the bad rows of its original."""
+        if not tally.skipped:
+            return
+        earlier = self._skipped | batch.skipped
+        others = sum(
+            count
+            for key, count in earlier.items()
+            if key[0] == file[0] and key != file and key not in found.gone
+        )
+        census, step = self.night.record.census, self.tip.step
+        night = [each for each in census.tables if each.table == tally.table] if census else []
+        rows = tally.rows + sum(each.rows for each in night) + (step.edges if step else 0) + batch.rows
+        others += sum(each.skipped for each in night)
+        check_tallies(
+            [
+                tally.model_copy(
+                    update={
+                        "rows": rows + others,
+                        "skipped": tally.skipped + others * (not has_copies),
+                        "had_edges": False,
+                    }
+                )
+            ]
+        )
+        if file not in earlier:
+            self._say(f"warning: skipped {tally.describe()}")
+        batch.skipped[file] = tally.skipped
+
+    def _check_whole(self, file: FileKey, sample: Batch) -> None:
+        """In a file that is sorted by target, each part alone would look like a few targets' surge."""
+        self.replay()
+        keys, rows, _ = sample.joined()
+        loaded, rows = self._load(keys, rows, list(sample.types))
+        errors = spring.ranking_errors(loaded.nodes, rows, rows.relations * 0, self._share_with(rows))
+        if errors.get(0, 0) > tuning.WORST_ERROR_OF_A_FILE:
+            self._shuffled[file] = errors[0]
+
+    def _share_with(self, rows: Rows) -> float:
+        """The rows since the night, as a share of its own."""
+        return (len(rows.times) + (self.tip.step.edges if self.tip.step else 0)) / self.night.edges
 
     def _batch(self) -> Batch:
         types = {kind.name: kind.textual for kind in self._types}
@@ -277,19 +410,30 @@ class Follower:
         is_added = (loaded.slots < 0) & (loaded.nodes.records["row"] < 0)
         counts = np.bincount(loaded.keys.types[is_added], minlength=len(batch.types))
         counts[: len(self._types)] += [kind.nodes for kind in self._types]
+        is_used = (counts > 0) | (
+            np.arange(len(counts)) < len(self._types)
+        )  # A type comes with its first node.
         types = [
             NodeType(name=name, textual=textual, nodes=count)
-            for (name, textual), count in zip(batch.types.items(), counts.tolist(), strict=True)
+            for (name, textual), count in compress(
+                zip(batch.types.items(), counts.tolist(), strict=True), is_used
+            )
         ]
-        facts = batch.recorded(self._blobs, self.tip.night.step_input_space, loaded.keys, rows, types)
-        loaded = self._moved(loaded, rows, batch.relations)
-        latest = before.latest if before else self.night.end or UNDATED
+        codes = np.cumsum(is_used, dtype=np.int32) - 1
+        loaded = loaded._replace(keys=replace(loaded.keys, types=codes[loaded.keys.types]))
+        marks = (self._facts[-1].marks if self._facts else None) or self.night.marks
+        marks = Milestones.merged([marks, Milestones.of(rows.times)])
+        latest = self.night.believed_end(
+            before.latest if before else self.night.end or UNDATED, rows.times, marks
+        )
+        facts = batch.recorded(self._blobs, self.tip.night.step_input_space, loaded.keys, rows, types, marks)
+        loaded = self._moved(loaded, rows, batch.relations, latest)
         tip = self._writer.add(
             self.tip,
             _as_touched(loaded),
             types=types,
             relations=batch.relations,
-            latest=max(latest, spring.believed_end(rows.times)),
+            latest=latest,
             edges=len(rows.times),
             set_aside=int(is_unsound.sum()),
             reason=reason,
@@ -303,10 +447,12 @@ class Follower:
             raise OvertakenError
         crash_point("after-committing-step")
         self.tip = tip
-        self._note(tip.step, facts)
+        self._note(tip.step, facts, is_ours=True)
         self._day.apply(self._name(tip.step), *loaded)
         if reason:
             self._say(f"warning: {reason}")
+        if strays := np.count_nonzero(rows.times > latest):
+            self._say(f"warning: {strays:,} new rows are dated long after the others, and count as undated")
         if self._is_following and commits:
             took = f"{len(rows.times):,} rows, {len(loaded.slots):,} nodes, {time.monotonic() - began:.1f} s"
             self._say(f"step {tip.step.id}: {took}")
@@ -328,31 +474,43 @@ class Follower:
 
     def _check(self, batch: Batch, nodes: Nodes, rows: Rows, pieces: I32) -> tuple[Mask, str | None]:
         """Which rows fail the ranking check, and what their user is told."""
-        listed = batch.pieces
-        groups = np.array(
-            [at + 1 if piece.rows >= _SMALL_FILE else 0 for at, piece in enumerate(listed)], np.int32
+        share = self._share_with(rows)
+        by_piece = spring.ranking_errors(nodes, rows, pieces, share)
+        errors = np.array(
+            [self._shuffled.get(each.file) or by_piece.get(at, np.nan) for at, each in enumerate(batch.read)]
         )
-        since = len(pieces) + (self.tip.step.edges if self.tip.step else 0)
-        errors = spring.ranking_errors(nodes, rows, groups[pieces], since / self.night.edges)
-        failed = [number for number, error in errors.items() if error > tuning.WORST_ERROR_OF_A_FILE]
-        is_unsound = np.isin(groups, failed)
+        is_pooled = np.isnan(errors) & (np.bincount(pieces, minlength=len(errors)) < _SMALL_FILE)
+        if is_pooled.sum() > 1:
+            pool = spring.ranking_errors(nodes, rows, (~is_pooled[pieces]).astype(np.int32), share)
+            errors[is_pooled] = pool.get(0, np.nan)
+        is_unsound = errors > tuning.WORST_ERROR_OF_A_FILE
         if not is_unsound.any():
             return is_unsound[pieces], None
-        name = listed[int(np.argmax(groups == failed[0]))].file[1]
+        name, error = batch.read[int(is_unsound.argmax())].file[1], errors[is_unsound.argmax()]
         return is_unsound[pieces], (
             f"{is_unsound[pieces].sum():,} rows wait for the next night, such as those of {name}. Their "
-            f"targets suit their sources hardly better than at random: the error is {errors[failed[0]]:.2f}, "
+            f"targets suit their sources hardly better than at random: the error is {error:.2f}, "
             f"chance scores 1, and the limit is {tuning.WORST_ERROR_OF_A_FILE}"
         )
 
-    def _moved(self, loaded: _Loaded, rows: Rows, relations: list[str]) -> _Loaded:
-        slots, nodes = self._day.allot(loaded.slots), spring.counted(loaded.nodes, rows)
+    def _moved(self, loaded: _Loaded, rows: Rows, relations: list[str], latest: int) -> _Loaded:
+        rows = replace(rows, times=np.where(rows.times > latest, UNDATED, rows.times))
+        slots, nodes = self._day.allot(loaded.slots), self.night.counted(loaded.nodes, rows)
         weights = self.night.weights(relations, rows.relations, rows.logarithms)
         spring.move(nodes, slots, rows, *weights, self._day.records)
         if len(new := np.flatnonzero(nodes.records["tie"] == 0)):
             usual = self.night.usual_base_bias(loaded.keys.types[new], nodes.degrees().of()[new])
             nodes.records["base_bias"][new] = usual
         return loaded._replace(slots=slots, nodes=nodes)
+
+
+def _rows_of(arrival: Arrival) -> int:
+    return arrival.file.metadata.rows if arrival.file else 0
+
+
+def _side_by_side(parts: list[I64]) -> I64:
+    """What `Batch.hashes_and_times` gives for each."""
+    return np.hstack([np.empty((2, 0), np.int64), *parts])
 
 
 def _as_touched(loaded: _Loaded) -> Touched:

@@ -6,7 +6,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Final
 
@@ -18,16 +18,20 @@ from graphquilt.errors import (
     HeldError,
     UnavailableError,
     UnknownRunError,
+    UsageError,
     brief,
 )
 from graphquilt.following.follower import Follower, OvertakenError
+from graphquilt.following.night import OLDEST_NIGHT
+from graphquilt.following.removals import removed
 from graphquilt.following.table import lock
 from graphquilt.home import Config, Home
-from graphquilt.inputs.tables import conditions_of
+from graphquilt.inputs.conditions import columns_in
+from graphquilt.inputs.tables import AttributeTable, conditions_of, tables_of
 from graphquilt.paths import private_folder
 from graphquilt.pin import connected
 from graphquilt.published.format import read_outline
-from graphquilt.runs.dates import DAY, date_of_id
+from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.ledger import Ledger, past_key
 from graphquilt.runs.records import RunOptions, RunRecord
 from graphquilt.runs.request import Submission
@@ -36,8 +40,6 @@ from graphquilt.runs.windows import Input, bounded
 from graphquilt.settings import Frozen, Seconds
 from graphquilt.storage.blobs import Blobs
 
-OLDEST_NIGHT: Final = 2 * DAY
-"""New nodes keep their head start until the next night, and after some days they would flood the lists."""
 _AUDIT_SECONDS: Final = 60
 _SHARE_FOR_AUDITS: Final = 0.01
 _RETRY_SECONDS: Final = 2
@@ -63,7 +65,7 @@ def step_once(
             try:
                 why = _unfit_for_steps(tip.night, blobs) or _needs_a_night(request, config, tip.night)
                 if not (why or follower.drop_if_lost()):
-                    why = _step(follower, tip, source, request.run_id)
+                    why = _step(follower, tip, source, request.run_id, date.end if date else None)
             except (OvertakenError, UnknownRunError):
                 continue
             except (BadInputError, BlobLostError) as error:
@@ -76,14 +78,14 @@ def step_once(
     return steps.find(request.run_id, blobs)
 
 
-def _step(follower: Follower, tip: Tip, source: Input, run_id: str) -> str | None:
+def _step(follower: Follower, tip: Tip, source: Input, run_id: str, stated: int | None) -> str | None:
     _require_same_conditions(tip.night, source)
     follower.come_to(tip)
     if not follower.arrivals.has_roster:
         return f"run {tip.night.id} has no list of its files"
     found = follower.find(source)
-    if found.gone:
-        return f"{min(found.gone)[1]} was rewritten or removed, or is read in another way"
+    if gone := removed(found, follower.arrivals, follower.night.manifest.reach, stated):
+        return f"{min(gone)[1]} was rewritten or removed"
     if found.faults:
         return found.faults[0]
     follower.take(found, run_id)
@@ -133,10 +135,9 @@ def follow(
 ) -> None:
     """Take a step whenever files have come, until told to `stop`. Only a named `state` outlasts that."""
     cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "graphquilt"
-    folder = private_folder(
-        state or cache, f"follower-{hashlib.sha256(home.location.encode()).hexdigest()[:16]}"
-    )
-    tell = _Once(say)
+    name = f"follower-{hashlib.sha256(home.location.encode()).hexdigest()[:16]}"
+    folder, tell = private_folder(state or cache, name), _Once(say)
+    conditions_of(*source)  # A mistake in the graph's description ends it only now.
     keep_freed_memory()
     while not stop.is_set():
         try:
@@ -144,7 +145,9 @@ def follow(
                 if not home.exists():
                     raise UnavailableError("waiting for the first night to be published")
                 ledger, blobs = stack.enter_context(connected(home))
-                follower = Follower(ledger, blobs, say, is_following=True, folder=folder)
+                follower = Follower(
+                    ledger, blobs, say, is_following=True, folder=private_folder(state or cache, name)
+                )
                 stack.callback(follower.close)
                 _follow(follower, source, blobs, every, stop, tell)
                 if not state:
@@ -159,9 +162,23 @@ def follow(
             raise GraphquiltError(
                 f"{error}. The day's nodes are kept in {folder}; --state moves them"
             ) from error
-    if not state and (locked := lock(folder)):
-        with locked:
-            shutil.rmtree(folder)
+    with suppress(FileNotFoundError):  # Another follower has ended first.
+        if not state and (locked := lock(folder)):
+            with locked:
+                shutil.rmtree(folder)
+
+
+def _as_it_is_now(source: Input) -> Input:
+    """A file of tables is read once for each look. Someone may be editing it."""
+    if not str(source.graph).endswith(".toml"):
+        return source
+    try:
+        tables = tables_of(*source)
+        for _, own in tables:
+            columns_in(own.where)
+    except UsageError as error:
+        raise BadInputError(str(error)) from error
+    return source._replace(graph=[table for table, _ in tables if not isinstance(table, AttributeTable)])
 
 
 class _Once:
@@ -200,15 +217,17 @@ def _follow(
                 audit_due = began + max(_AUDIT_SECONDS, (time.monotonic() - began) / _SHARE_FOR_AUDITS)
             if why := _unfit_for_steps(tip.night, blobs):
                 raise GraphquiltError(f"no further step is taken, since {why}: make a night")
-            _require_same_conditions(tip.night, source)
+            described = _as_it_is_now(source)
+            _require_same_conditions(tip.night, described)
             follower.come_to(tip)
             if follower.night.end is None and not follower.arrivals.has_roster:
                 raise GraphquiltError(f"run {tip.night.id} has no times and no list of files: make a night")
             follower.replay()
-            follower.take(follower.find(source), should_stop=stop.is_set)
+            follower.take(follower.find(described), should_stop=stop.is_set)
             tell("")
         except (OvertakenError, UnknownRunError):
             due = 0
         except (BadInputError, BlobLostError) as error:
             if not (isinstance(error, BlobLostError) and follower.drop_if_lost(error.digests)):
+                follower.has_caught_up(tip)
                 tell(f"warning: no step for now: {error}")

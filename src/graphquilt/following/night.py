@@ -1,24 +1,32 @@
 """What a step needs of the night that it builds on."""
 
 import math
+import time
 from functools import cached_property
 
 import numpy as np
 
 from graphquilt.following.pages import PUBLISHED, Pages
-from graphquilt.inputs.arrivals import Times
+from graphquilt.inputs.arrivals import INSTANT, Times
+from graphquilt.inputs.roster import ANY_TIME
+from graphquilt.inputs.spans import Span
 from graphquilt.kernels.columns import F32, F64, I32, I64
 from graphquilt.kernels.keys import Keys, hash_ranges
 from graphquilt.method import spring
-from graphquilt.method.recency import UNDATED
-from graphquilt.method.spring import Nodes, Records
+from graphquilt.method.recency import DAY, UNDATED
+from graphquilt.method.spring import Nodes, Records, Rows
 from graphquilt.method.weights import Moments, Tempering
+from graphquilt.pipeline.index.labels import TimesRead
+from graphquilt.pipeline.index.stray_times import Milestones, end_of_log
 from graphquilt.published.directory import read_buckets
 from graphquilt.published.format import Manifest, gather_codes
 from graphquilt.published.lookup import hits_in_buckets
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 
+OLDEST_NIGHT = 2 * DAY
+"""New nodes keep their head start until the next night, and after some days they would flood the lists."""
+_CLOCKS_DIFFER = 3600
 _SAMPLED_BUCKETS = 64
 _DEGREES = 17
 """Nodes with so many edges or more have much the same base bias."""
@@ -36,8 +44,28 @@ class Night:
         last = record.census.last_time if record.census else None
         since = record.spec.snapshot.since
         end = math.inf if self.end is None else self.end
+        recorded = self.manifest.statistics.get("times")
+        read = TimesRead.model_validate(recorded) if recorded else TimesRead.of([])
+        by_split = [Span(each[0], each[1] + 1 - INSTANT) if each else ANY_TIME for each in read.by_split]
         self.times = Times(
-            -math.inf if since is None else since, end, end if last is None else max(end, last)
+            -math.inf if since is None else since, end, end if last is None else max(end, last), by_split
+        )
+        self.marks = read.marks
+
+    def believed_end(self, before: int, times: I64, marks: Milestones) -> int:
+        """With these rows, in order of time, which the `marks` include. Later dates count as none.
+
+        A day's first rows would look like strays. So until the next night is overdue, the clock decides.
+        """
+        trusted = max(before, min((self.end or UNDATED) + OLDEST_NIGHT, int(time.time()) + _CLOCKS_DIFFER))
+        if len(times) and times[-1] > trusted:
+            trusted = max(trusted, end_of_log([marks], trusted).time)
+        return int(times[times <= trusted].max(initial=before))
+
+    def counted(self, nodes: Nodes, rows: Rows) -> Nodes:
+        now = self.manifest.popular_as_of
+        return spring.counted(
+            nodes, rows, UNDATED if now is None else now, self.manifest.ranking.half_life_days
         )
 
     def look_up(self, keys: Keys, hashes: I64, records: Records) -> Nodes:

@@ -44,4 +44,5 @@ rows           keeps the good rows, and counts the bad ones
 A step between nights takes no snapshot:
 
 arrivals       finds the files that have come since, and reads them
+folders        says where a follower looks for them
 """

@@ -60,10 +60,12 @@ FileKind: TypeAlias = Literal["edges", "nodes"]
 
 NOTHING: Final[Mapping[Any, Any]] = MappingProxyType({})
 """There may be a million files, so what is kept for each has slots, and shares all that it can."""
-CHANGED: Final = "it has changed since the snapshot was taken"
-GONE: Final = "no such object"
 UNREADABLE: Final = "unreadable"
 """The edition of a file of which nothing is known."""
+
+
+class InputChangedError(BadInputError):
+    """A file has gone or changed since it was listed, as in a compaction. The input may well be sound."""
 
 
 class ArchivedError(BadInputError):
@@ -248,6 +250,11 @@ class SourceFile:
         return "" if self.stamped_at is None else f"{self.stamped_at} {self.edition}".removeprefix(" ")
 
     @property
+    def path(self) -> Path | None:
+        """If it is on this machine."""
+        return Path(self.read.path) if isinstance(self.read, _LocalFile) else None
+
+    @property
     def is_text(self) -> bool:
         return self.is_declared_text or is_text(self.name)
 
@@ -291,6 +298,18 @@ def open_local(path: str | Path, name: str, holds: FileKind) -> SourceFile:
     )
 
 
+def whole_lines(file: SourceFile) -> SourceFile:
+    """Those that a local file had when it was listed, though it may have grown since."""
+    assert file.path
+    try:
+        with file.path.open("rb") as growing:
+            data = growing.read(file.size)
+    except OSError as error:
+        raise failure_to_read(f"{file.name}: {error.strerror}", error) from error
+    lines = SourceFile.of_bytes(file.name, file.holds, memoryview(data)[: data.rfind(b"\n") + 1])
+    return replace(file, size=lines.size, read=lines.read)
+
+
 @dataclass(frozen=True, slots=True)
 class _LocalFile:
     path: str
@@ -304,10 +323,12 @@ class _LocalFile:
                 file.seek(start)
                 size = file.readinto(data)
                 now = os.fstat(file.fileno())
+        except FileNotFoundError as error:
+            raise InputChangedError(f"{self.name}: {error.strerror}") from error
         except OSError as error:
             raise failure_to_read(f"{self.name}: {error.strerror}", error) from error
         if _version_of(now) != self.version:
-            raise BadInputError(f"{self.name}: it changed while the snapshot was being taken")
+            raise InputChangedError(f"{self.name}: it changed while the snapshot was being taken")
         return data[:size]
 
 
@@ -358,9 +379,9 @@ def bucket_errors(url: str) -> Iterator[None]:
     try:
         yield
     except exceptions.PreconditionError as error:
-        raise BadInputError(f"{url}: {CHANGED}") from error
+        raise InputChangedError(f"{url}: it has changed since the snapshot was taken") from error
     except FileNotFoundError as error:
-        raise BadInputError(f"{url}: {GONE}") from error
+        raise InputChangedError(f"{url}: no such object") from error
     except exceptions.BaseError as error:
         if re.search("InvalidObjectState|BlobArchived", str(error)):
             raise ArchivedError(f"{url}: it is in an archive; restore it, or leave it out") from None

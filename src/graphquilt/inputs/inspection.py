@@ -132,7 +132,7 @@ def list_tables(
         if not where:
             given = table.source
             file = given if isinstance(given, SourceFile) else memory_file(given, name, holds, own_settings)
-            files = [file]
+            files = [replace(file, holds=holds)]
             all_files = files.copy
             where = f"memory:{xxhash.xxh3_64_hexdigest(file.read(0, file.size))}"
         elif not stored.is_stored(where):

@@ -14,7 +14,6 @@ from pydantic import ConfigDict, TypeAdapter, ValidationError
 from graphquilt.errors import BlobLostError
 from graphquilt.inputs.files import SourceFile
 from graphquilt.inputs.found import BoundFile, FoundTable
-from graphquilt.inputs.naming import period_in
 from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import RowRange
 from graphquilt.inputs.tables import canonical
@@ -22,7 +21,6 @@ from graphquilt.inputs.windowing import spans_of
 from graphquilt.storage.blobs import BlobRef, Blobs
 
 ANY_TIME = Span(-math.inf, math.inf)
-_DAY = 86_400
 FileKey: TypeAlias = tuple[str, str, str]
 """The first three fields of `Seen`."""
 
@@ -45,6 +43,9 @@ class Entry(NamedTuple):
     rows: int
     excerpts: list[tuple[int, int]]
     """What the night read of it: each a split of the snapshot, and a place in that."""
+    is_dated: bool | None = None
+    reading: str = ""
+    """See `reading_of`."""
 
 
 _LIST = TypeAdapter(list[Entry], config=ConfigDict(ser_json_inf_nan="constants"))
@@ -59,6 +60,11 @@ def table_keys(tables: Iterable[FoundTable]) -> dict[FoundTable, str]:
         keys[table] = f"{key}-{twins[key]}"
         twins[key] += 1
     return keys
+
+
+def reading_of(table: FoundTable) -> str:
+    """All the settings that decide which edges a row within the window gives."""
+    return _short(table.settings.model_dump_json(exclude={"since", "until", "max_bad_rows"}))
 
 
 def key_of(table: str, file: SourceFile) -> FileKey:
@@ -79,12 +85,6 @@ def span_of(file: BoundFile) -> Span:
     if all(spans) or file.metadata.survey.is_complete:
         return Span.around([*spans, file.metadata.survey.span]) or ANY_TIME
     return ANY_TIME
-
-
-def period_of(name: str) -> Span:
-    """The times that a file's folder stands for, in any zone."""
-    period = period_in(name)
-    return Span(period.earliest - _DAY, period.latest + _DAY) if period else ANY_TIME
 
 
 def places_among(read: Sequence[BoundFile], listed: Iterable[BoundFile]) -> Iterator[int | None]:
@@ -110,6 +110,7 @@ def _entries(
     listed: list[BoundFile], read: list[BoundFile], splits: Sequence[list[RowRange]]
 ) -> Iterator[Entry]:
     keys = table_keys(file.table for file in listed)
+    readings = {table: reading_of(table) for table in keys}
     excerpts = ((number, place) for number, ranges in enumerate(splits) for place in range(len(ranges)))
     upcoming = next(excerpts, None)
     for file, index in zip(listed, places_among(read, listed), strict=True):
@@ -117,11 +118,10 @@ def _entries(
         while upcoming and splits[upcoming[0]][upcoming[1]].file == index:
             own += [upcoming] * (file.source.holds == "edges")
             upcoming = next(excerpts, None)
-        span, name = span_of(file), file.source.name
         since, until = Window.of(file.table.settings).bounds if "time" in file.binding else ANY_TIME
-        span = period_of(name) if span == ANY_TIME and "time" in file.binding else span
         count = sum(splits[number][place].rows for number, place in own)
-        yield Entry(Seen(*key_of(keys[file.table], file.source), span, until), since, count, own)
+        seen = Seen(*key_of(keys[file.table], file.source), span_of(file), until)
+        yield Entry(seen, since, count, own, "time" in file.binding, readings[file.table])
 
 
 def read_roster(blobs: Blobs, known_files: BlobRef | None) -> list[Entry] | None:

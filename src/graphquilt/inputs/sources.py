@@ -14,6 +14,7 @@ from graphquilt.inputs import commits, naming, text
 from graphquilt.inputs.files import (
     DATA_SUFFIXES,
     FileKind,
+    InputChangedError,
     SourceFile,
     bucket_errors,
     failure_to_read,
@@ -149,9 +150,10 @@ def _in_table(
                 try:
                     files[name] = opener(in_full(name), holds)
                 except (OSError, BadInputError) as error:
+                    has_gone = isinstance(error, FileNotFoundError) and not Path(folder, name).is_symlink()
                     if not sieve.forgives:
-                        raise
-                    if not isinstance(error, FileNotFoundError) or Path(folder, name).is_symlink():
+                        raise InputChangedError(_reason(error)) if has_gone else error from None
+                    if not has_gone:
                         faults([name], _reason(error))
         data = naming.data_files(folder, files, faults)
         if names := commits.committed(

@@ -228,7 +228,7 @@ def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
 
     def cut(first: int, stop: int) -> Iterator[list[RowRange]]:
         is_small = loads[stop] - loads[first] <= 1.5 * usual and stop - first <= FILES_PER_SPLIT
-        if is_small and files[first].table == files[stop - 1].table:
+        if is_small:
             yield [
                 RowRange(at, 0, len(files[at].rows) - 1, 0, rows[at]) for at in range(first, stop) if rows[at]
             ]
@@ -237,11 +237,12 @@ def divide(files: Sequence[FileOutline]) -> list[list[RowRange]]:
         else:
             places = range(first + 1, stop)
             lopsided = [min(loads[at] - loads[first], loads[stop] - loads[at]) < usual / 2 for at in places]
-            middle = min(places, key=lambda at: (bonds[at][0] > 0, lopsided[at - places.start], bonds[at]))
+            middle = min(places, key=lambda at: (lopsided[at - places.start], bonds[at]))
             yield from cut(first, middle)
             yield from cut(middle, stop)
 
-    return [split for split in cut(0, len(files)) if split]
+    tables = [at for at in range(len(files)) if not bonds[at][0]]
+    return [split for first, stop in pairwise([*tables, len(files)]) for split in cut(first, stop) if split]
 
 
 def _bond(before: FileOutline, after: FileOutline) -> tuple[int, int]:

@@ -26,7 +26,14 @@ from graphquilt.errors import AccessDeniedError, BadInputError, GraphquiltError,
 from graphquilt.inputs import declared_types, delta_log
 from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
-from graphquilt.inputs.files import ColumnNames, FileKind, SourceFile, failure_to_read, open_file
+from graphquilt.inputs.files import (
+    ColumnNames,
+    FileKind,
+    InputChangedError,
+    SourceFile,
+    failure_to_read,
+    open_file,
+)
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input
 from graphquilt.inputs.sieve import Sieve
 from graphquilt.inputs.tables import InMemory, Table, canonical
@@ -292,9 +299,10 @@ def _open_logged(logged: _Logged, holds: FileKind, sieve: Sieve) -> list[SourceF
                 (location, name, holds), partial(open_file, location, name, holds), state
             )
         except (OSError, BadInputError, AccessDeniedError) as error:
-            if not sieve.forgives:
-                raise
-            return SourceFile.unreadable(name, holds, str(error))
+            if sieve.forgives:
+                return SourceFile.unreadable(name, holds, str(error))
+            # A file that the log names is never deleted in a sound table.
+            raise BadInputError(str(error)) if isinstance(error, InputChangedError) else error from None
         constants, deleted = logged.constants[location], logged.deleted.get(location)
         return replace(file, names=logged.names, version=logged.version, constants=constants, deleted=deleted)
 

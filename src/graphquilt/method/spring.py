@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point, quantization
-from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Columns
+from graphquilt.kernels.columns import F32, F64, I8, I32, I64, U8, Columns
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.elementary import power
 from graphquilt.kernels.grouping import bounds_of, group, paired, ranges, renumber
@@ -116,8 +116,8 @@ def tie(nodes: Nodes, names: I64, end: int) -> None:
     records["reach"], records["last"] = tuning.USUAL_REACH, end
 
 
-def counted(nodes: Nodes, rows: Rows) -> Nodes:
-    """With these rows added to their degrees and their popularity."""
+def counted(nodes: Nodes, rows: Rows, now: int, half_life_days: float) -> Nodes:
+    """With these rows added to their degrees and their popularity, which the night reckoned as of `now`."""
     owners = np.arange(len(nodes.lengths)).repeat(nodes.lengths)
     old = len(owners)
     added = paired(rows.ends().astype(np.int64), rows.relations.repeat(2))
@@ -126,9 +126,15 @@ def counted(nodes: Nodes, rows: Rows) -> Nodes:
     counts[:old] = nodes.counts
     counts["relation"], counts["worth"][old:] = pairs.astype(np.int32), _FULL_HEAD_START
     edges = np.bincount(places, minlength=len(pairs))
-    dated = np.bincount(places, rows.times.repeat(2) != UNDATED, len(pairs))
+    is_dated = rows.times != UNDATED
+    faded = _decay((now - rows.times).clip(min=0) * is_dated, half_life_days)
+    dated = np.bincount(places, (faded * is_dated).repeat(2), len(pairs))
     after_the_first = (dated - (counts["degree"] == 0)).clip(min=0)
-    gains = edges + after_the_first * (counts["worth"] - 1)
+    # The older a node's first edge, the less of a head start it has.
+    freshness = np.ones(len(pairs))
+    np.minimum.at(freshness, places, faded.repeat(2))
+    counts["worth"] = np.minimum(counts["worth"], 1 / (1 - tuning.HEAD_START * freshness))
+    gains = np.bincount(places, faded.repeat(2), len(pairs)) + after_the_first * (counts["worth"] - 1)
     counts["popularity"] += np.rint(POPULARITY_SCALE * gains).astype(np.int64)
     counts["degree"] += edges
     lengths = np.bincount(pairs >> 32, minlength=len(nodes.lengths))
@@ -218,19 +224,17 @@ def _solve(
                 scales[node] = encode_row(integers, node, sums, 0)
 
 
-def believed_end(times: I64) -> int:
-    """Of times in ascending order. One that lies far in the future must not outweigh all that follow it."""
-    dated = times[times != UNDATED]
-    return int(dated[dated <= dated[len(dated) // 2] + DAY][-1]) if len(dated) else UNDATED
+def _decay(seconds: I64, half_life_days: float) -> F64:
+    return power(0.5, (seconds / (half_life_days * DAY)).clip(max=30))
 
 
 def _lean(records: Records, rows: Rows, table: I8, before: U8, after: U8) -> None:
     """Queries, as `recency.attention` makes them. The mean of the earlier targets fades, and is added to."""
 
     def decay(seconds: I64) -> F32:
-        return power(0.5, (seconds / (tuning.ATTENTION_DAYS * DAY)).clip(max=30)).astype(np.float32)
+        return _decay(seconds, tuning.ATTENTION_DAYS).astype(np.float32)
 
-    times = rows.times.clip(max=believed_end(rows.times))
+    times = rows.times
     now, basket = records["last"].copy(), records["basket"].copy()
     np.maximum.at(now, rows.sources, times)
     order, bounds = group(rows.sources, len(records))

@@ -85,6 +85,8 @@ class Cells(NamedTuple):
     """Only one cell in so many is gone through."""
     firsts: I64 | None = None
     """If there are steps, each of these cells begins a block. No fetch is for cells of two blocks."""
+    has_fixed_places: bool = True
+    """Otherwise they depend on what is in memory, and so must not decide a tie."""
 
     @property
     def every(self) -> I64:
@@ -162,9 +164,12 @@ class Search(NamedTuple):
             is_open[rows] = False
             # A watched list is longer than it need be, even if it has all that is excluded.
             wanted = (places != NOBODY) & (np.arange(places.shape[1]) < self.k + spare[rows, None])
+            if not cells.has_fixed_places:
+                wanted = (places != NOBODY) & (scores >= self._last_wanted(scores, spare[rows])[:, None])
             found = self._described(cells, places[wanted], scores[wanted])
             for row, length in zip(rows.tolist(), wanted.sum(axis=1).tolist(), strict=True):
-                kept = [each for each in islice(found, length) if each[1] not in excluded[row]][: self.k]
+                kept = [each for each in islice(found, length) if each[1] not in excluded[row]]
+                kept = (kept if cells.has_fixed_places else sorted(kept))[: self.k]
                 rankings[row] = [Neighbour(self.type, id, -minus, *rest) for minus, id, *rest in sorted(kept)]
 
         watched = max(_FEWEST_WATCHED, _WATCHED_PER_RESULT * self.k)
@@ -180,9 +185,18 @@ class Search(NamedTuple):
                 done = is_full & (late <= most_late)
                 settle(rows[done], places[done], scores[done])
             most_late *= 2
-        for rows in _blocks(np.flatnonzero(is_open), np.minimum(self.k + spare, size)):
-            settle(rows, *self._scan(cells, queries[rows], self.k + spare[rows], None))
+        lengths = self.k + spare + (not cells.has_fixed_places)
+        while is_open.any():
+            for rows in _blocks(np.flatnonzero(is_open), np.minimum(lengths, size)):
+                places, scores = self._scan(cells, queries[rows], lengths[rows], None)
+                ties = (places != NOBODY) & (scores >= self._last_wanted(scores, spare[rows])[:, None])
+                done = cells.has_fixed_places | (ties.sum(axis=1) < lengths[rows])
+                settle(rows[done], places[done], scores[done])
+            lengths = lengths * _GROWTH
         return rankings
+
+    def _last_wanted(self, scores: F32, spare: I64) -> F32:
+        return np.asarray(scores[np.arange(len(scores)), np.minimum(self.k + spare, scores.shape[1]) - 1])
 
     def measure(
         self,

@@ -148,14 +148,16 @@ class SteppedIndex:
     def cells(self, stock: Stock | None = None) -> Cells:
         if stock is not None and len(stock) <= index.SMALL_TYPE and not self._is_preloaded:
             self._looked_up.blobs = self.blobs
-            return self._looked_up.cells(stock)
+            return self._looked_up.cells(stock)._replace(has_fixed_places=False)
         night = self._night.cells(stock) if self._night else _NO_CELLS
         if stock is None:
             joined = self._all = self._all or self._join(night, None)
         else:
             joined = self._in_stock.get(stock) or self._in_stock.setdefault(stock, self._join(night, stock))
         fetch = partial(_fetch, night, joined, stock)
-        return Cells(joined.bounds, joined.router, fetch, joined.allowed, firsts=joined.firsts)
+        return Cells(
+            joined.bounds, joined.router, fetch, joined.allowed, firsts=joined.firsts, has_fixed_places=False
+        )
 
     def preload(self, stock: Stock | None = None) -> None:
         if self._night:

@@ -35,6 +35,7 @@ class StepWriter:
         self._catalog = ledger.catalog
         self._followed = followed
         self._sign_of_life: Lease | None = None
+        self._level: tuple[object, ...] = ()
         self._steps = Steps(ledger)
         self._blobs = blobs
         self._pools = defaultdict[int, ThreadPoolExecutor](partial(ThreadPoolExecutor, _MERGING_THREADS))
@@ -47,6 +48,16 @@ class StepWriter:
         if self._followed and not (self._sign_of_life and self._sign_of_life.alive):
             lease = self._sign_of_life = Lease(self._catalog, _LIFE_SECONDS)
             self._catalog.commit(expect={}, put={f"{FOLLOWING}{lease.id}": b"1"}, lease=lease.id)
+
+    def has_caught_up(self, tip: Tip) -> None:
+        """The follower has taken all that it could find. It need say so only once for a line of steps."""
+        self._show_life()
+        if (lease := self._sign_of_life) and self._level != (
+            level := (lease.id, tip.night.space, tip.line.turns)
+        ):
+            news = f"{tip.night.space} {tip.step.number if tip.step else 0}".encode()
+            self._catalog.commit(expect={}, put={f"{FOLLOWING}{lease.id}": news}, lease=lease.id)
+            self._level = level
 
     def add(
         self,

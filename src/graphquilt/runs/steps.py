@@ -83,8 +83,12 @@ class Steps:
             records += [night, *(night.at(step, line) for step in sorted(steps, key=lambda step: step.made))]
         return records
 
-    def is_followed(self) -> bool:
-        return bool(self._catalog.scan(FOLLOWING)) and not self._ledger.pinned()[0]
+    def is_catching_up(self, record: RunRecord) -> bool:
+        """Whether followers are alive, and none has yet had all the rows since its night by this step."""
+        levels = [entry.value.decode().rpartition(" ") for entry in self._catalog.scan(FOLLOWING).values()]
+        number = record.step.number if record.step else 0
+        is_level = any(space == record.space and int(first) <= number for space, _, first in levels)
+        return bool(levels) and not is_level and not self._ledger.pinned()[0]
 
     def named(self, run_id: str) -> Step | None:
         """The step that was given this ID."""

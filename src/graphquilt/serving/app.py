@@ -72,8 +72,9 @@ class Batcher:
         while waiting:
             batch, size = [], 0
             while waiting and size < _ENOUGH_ITEMS:
-                batch.append(waiting.popleft())
-                size += len(batch[-1].items)
+                if not (request := waiting.popleft()).results.cancelled():
+                    batch.append(request)
+                    size += len(request.items)
             answering = self._keep(asyncio.create_task(_answer(call, batch)))
             await asyncio.wait([answering], timeout=_PATIENCE_SECONDS)
         del self._waiting[call]
@@ -86,13 +87,19 @@ class Batcher:
 
 
 async def _answer(call: _Call, batch: list[_Request]) -> None:
-    items = [item for request in batch for item in request.items]
+    def answers() -> list[Any]:
+        """A client may hang up while this waits for a thread."""
+        batch[:] = [request for request in batch if not request.results.cancelled()]
+        return (
+            call.function([item for each in batch for item in each.items], *call.arguments) if batch else []
+        )
+
     try:
-        results = iter(await asyncio.to_thread(call.function, items, *call.arguments))
+        results = iter(await asyncio.to_thread(answers))
     except Exception as error:
         if len(batch) > 1:  # Only those that would have failed alone may fail.
             await asyncio.gather(*(_answer(call, [request]) for request in batch))
-        elif not batch[0].results.cancelled():
+        elif batch and not batch[0].results.cancelled():
             batch[0].results.set_exception(error)
         return
     for request in batch:

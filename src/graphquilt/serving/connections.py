@@ -24,6 +24,8 @@ ADMIT: Final = "admit"
 """Under this key, a request's state has what to call once its client is known to be no stranger."""
 IS_OUR_USERS: Final = "is our user's"
 """And under this one, what to call to learn whether the client runs as the server's own user."""
+WAITING: Final = "waiting"
+"""And under this one, the set of the tasks that answer the client. They are cancelled if it hangs up."""
 _SENDING_SECONDS: Final = 105
 _MOST_HEADER_BYTES: Final = 1 << 16
 _MOST_BODY_BYTES: Final = 8 * api.MOST_BODY_BYTES
@@ -47,13 +49,19 @@ async def accept(server: uvicorn.Server, listener: socket.socket) -> None:
 
     async def converse(connection: socket.socket) -> None:
         forget = partial(strangers.pop, connection, None)
-        state = {ADMIT: forget, IS_OUR_USERS: cache(partial(is_our_users, connection))}
+        state = {
+            ADMIT: forget,
+            IS_OUR_USERS: cache(partial(is_our_users, connection)),
+            WAITING: (waiting := set[asyncio.Task[None]]()),
+        }
         protocol = _Protocol(server.config, server.server_state, state)
         try:
             await loop.connect_accepted_socket(
                 lambda: protocol, connection, ssl=server.config.ssl, ssl_shutdown_timeout=closing_seconds
             )
             await protocol.lost.wait()
+            while waiting:
+                waiting.pop().cancel()
         except OSError as error:
             log.debug("a handshake failed: %s", error)
         finally:

@@ -1,5 +1,6 @@
 """Who may ask, and how much. Every request is also counted here."""
 
+import asyncio
 import hmac
 import re
 import time
@@ -16,13 +17,14 @@ from starlette.types import Message, Receive, Scope, Send
 
 from graphquilt.errors import brief
 from graphquilt.serving import api
-from graphquilt.serving.connections import ADMIT, IS_OUR_USERS
+from graphquilt.serving.connections import ADMIT, IS_OUR_USERS, WAITING
 from graphquilt.serving.editions import Editions
 from graphquilt.serving.options import TOKEN_VARIABLE, ServerOptions, is_loopback
 from graphquilt.serving.shared import BUCKET_SECONDS
 
 _MOST_REQUESTS: Final = 1000
 """That one worker has under way for one path. So those that wait for a store shut out no others."""
+_CLIENT_HAS_GONE: Final = 499
 WITHOUT_DATA: Final = {"/", "/docs", "/openapi.json", "/healthz", "/readyz"}
 _ONLY_OUR_USER: Final = f"without a token, the server answers only its own user: set {TOKEN_VARIABLE}"
 _TOO_LARGE: Final = f"a request's body may have {api.MOST_BODY_BYTES:,} bytes"
@@ -75,9 +77,16 @@ class Guard:
 
         path = self._paths.index(scope["path"]) if scope["path"] in self._paths else 0
         self._under_way[path] += 1
+        task, waiting = asyncio.current_task(), scope["state"][WAITING]
+        waiting.add(task)
         try:
             await (self._refusal(scope, path) or self._app)(scope, receive_within_limit, send_and_note)
+        except asyncio.CancelledError:
+            if task in waiting:
+                raise
+            status = _CLIENT_HAS_GONE
         finally:
+            waiting.discard(task)
             self._under_way[path] -= 1
             seconds, shared = time.perf_counter() - began, self._editions.shared
             shared.counts[self._slot, path, status, bisect_left(BUCKET_SECONDS, seconds)] += 1

@@ -20,7 +20,7 @@ from typing import Final, NamedTuple
 import pyarrow as pa
 
 from graphquilt.inputs.erased import Erased
-from graphquilt.paths import PYTHON, memory_file
+from graphquilt.paths import PYTHON, memory_file, with_our_imports
 from graphquilt.published.matching import Attributes
 from graphquilt.reader import Run
 from graphquilt.serving.attributes import AttributesWatcher
@@ -85,7 +85,7 @@ class Worker:
                 [*PYTHON, "-m", "graphquilt.serving.worker", *map(str, (*descriptors, slot))],
                 stdin=subprocess.DEVNULL,
                 pass_fds=[*descriptors, *files.values()],
-                env=environment | {"OPENBLAS_NUM_THREADS": "1"},
+                env=with_our_imports(environment | {"OPENBLAS_NUM_THREADS": "1"}),
             )
         paths = {name: Path(f"/proc/self/fd/{descriptor}") for name, descriptor in files.items()}
         self._send(options.model_copy(update=paths).model_dump_json())

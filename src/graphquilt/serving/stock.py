@@ -23,6 +23,7 @@ from graphquilt.settings import InputSettings
 log = logging.getLogger(__name__)
 
 _SETTLING_SECONDS: Final = 2
+DOUBT_SECONDS: Final = 45
 _MOST_CHANGES: Final = 30
 """A file that has been written to between so many looks in a row will hardly settle."""
 _FEWEST_LOST: Final = 10
@@ -61,8 +62,10 @@ class StockWatcher(Watcher[pa.Array]):
         self._reading = InputSettings.model_construct(max_bad_rows=max_bad_rows)
         self._is_rewritten = False
         """Whether the file that is being judged was written over the last, and not renamed over it."""
-        self._doubted: pa.Array | None = None
-        """The last list that was read, if it looked cut."""
+        self._is_doubted = False
+        """Whether the last list that was read looked cut."""
+        self._doubted_since = 0.0
+        """When the first did, of those since the last sound one."""
         self._settling: _Settling | None = None
         self._changes = 0
         self._judged: tuple[_Stamp, str] | tuple[()] = ()
@@ -99,6 +102,8 @@ class StockWatcher(Watcher[pa.Array]):
             self._judged = self._judged[0], run.digest  # A step only adds nodes.
         if stamp in self._judged and self._settling and self._settling.stamp != stamp:
             self.close()  # A link was pointed elsewhere, and back.
+        if self._is_doubted and self._has_doubted_enough:
+            self._judged, self._is_doubted = (), False
         if (stamp, run.digest) != self._judged or (self._mistake and coming.digest != self._judged_ahead):
             if not (settled := self._settled(now, stamp)):
                 return
@@ -106,6 +111,11 @@ class StockWatcher(Watcher[pa.Array]):
         self.tried_for = coming.digest
         if self.latest and not self._mistake and (stamp, run.digest) == self._judged:
             self.latest.current_at = now
+
+    @property
+    def _has_doubted_enough(self) -> bool:
+        """To offer what has sold out is the worse error."""
+        return bool(self._doubted_since) and time.monotonic() - self._doubted_since >= DOUBT_SECONDS
 
     def _settled(self, now: float, stamp: _Stamp) -> _Settling | None:
         if self._settling and self._has_changed(self._settling, stamp):
@@ -122,7 +132,7 @@ class StockWatcher(Watcher[pa.Array]):
                     f"{self.name} keeps changing. Write a new file beside it, and rename it"
                 )
             return None
-        if _is_open_for_writing(self._settling.file):
+        if is_open_for_writing(Path(f"/proc/self/fd/{self._settling.file.fileno()}").readlink()):
             if stamp.inode != self._settling.stamp.inode:
                 self.close()
             raise UnavailableError(f"waiting for the program that is writing {self._path}")
@@ -168,7 +178,12 @@ class StockWatcher(Watcher[pa.Array]):
         else:
             if not (self.latest and self.latest.value == ids):
                 self.latest = Version(ids, current_at)
-            self.latest.current_at, self._ahead = current_at, {}
+            self.latest.current_at, self._ahead, self._doubted_since, self._is_doubted = (
+                current_at,
+                {},
+                0,
+                False,
+            )
 
     def _stamp(self) -> _Stamp:
         if not self._path.is_file():
@@ -199,14 +214,14 @@ class StockWatcher(Watcher[pa.Array]):
         except BadInputError as error:
             advice = f"The server takes no option for it but --max-bad-rows, so change {self._path} itself"
             raise BadInputError(f"{error}. {advice}") from error
-        lists = texts, self.latest.value if self.latest else texts, self._doubted or texts
-        new, old, doubted = (as_ids_of(given.kinds[0], pa.chunked_array([each])) for each in lists)
-        self._doubted = None
-        if given.may_be_cut and _looks_cut(new, old, self._is_rewritten) and not _confirms(new, doubted):
-            self._doubted = texts
+        lists = texts, self.latest.value if self.latest else texts
+        new, old = (as_ids_of(given.kinds[0], pa.chunked_array([each])) for each in lists)
+        if given.may_be_cut and not self._has_doubted_enough and _looks_cut(new, old, self._is_rewritten):
+            self._doubted_since, self._is_doubted = self._doubted_since or time.monotonic(), True
             raise BadInputError(
                 f"{self._path} has {len(texts):,} rows, and looks like a longer list that was cut short: the "
-                f"last had {len(old):,}. If it is whole, give it the first line "
+                f"last had {len(old):,}. It is taken within a minute. To have it taken at once, give it "
+                "the first line "
                 f"'# {len(texts)} rows', or write it as Parquet"
             )
         return texts
@@ -233,22 +248,11 @@ def _looks_cut(new: pa.ChunkedArray, old: pa.ChunkedArray, is_rewritten: bool) -
     return bool(lacks_the_end and by_chance < _BY_CHANCE) or (is_rewritten and 2 * len(new) < len(old))
 
 
-def _confirms(new: pa.ChunkedArray, doubted: pa.ChunkedArray) -> bool:
-    """Whether the stock has changed again, and still ends as it did. Writers seldom fail twice in one place.
-
-    Otherwise one withdrawal would keep all that sells out later on offer for ever.
-    """
-    is_as_long = abs(len(new) - len(doubted)) < max(_FEWEST_LOST, len(doubted) / 10)
-    ends_alike = not (_looks_cut(new, doubted, False) or _looks_cut(doubted, new, False))
-    return is_as_long and ends_alike and new.sort() != doubted.sort()
-
-
-def _is_open_for_writing(file: BinaryIO) -> bool:
+def is_open_for_writing(name: Path) -> bool:
     """By a process that we may inspect, such as `query > file` while the query is slow.
 
     psutil would touch every open file of every process, and so wait for any mount that hangs.
     """
-    name = Path(f"/proc/self/fd/{file.fileno()}").readlink()
     for process in Path("/proc").iterdir():
         with suppress(OSError):
             for link in (process / "fd").iterdir():

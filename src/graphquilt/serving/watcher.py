@@ -131,12 +131,11 @@ class RunWatcher(Watcher[Run]):
         served, record = self.served.value.chosen if self.served else None, current.record
         if not (served and served.record.step and self._ledger and served.generation == current.generation):
             return False
-        reached = record.reach
-        if record.order <= served.record.order or reached is None or reached >= served.record.step.latest:
+        if record.order <= served.record.order or record.order <= self._ledger.last_rollback():
             return False
         if not self._awaited or self._awaited[0] != current.night:
             self._awaited = current.night, now
-        if now - self._awaited[1] > CATCH_UP_SECONDS or not Steps(self._ledger).is_followed():
+        if now - self._awaited[1] > CATCH_UP_SECONDS or not Steps(self._ledger).is_catching_up(record):
             return False
         with suppress(UnknownRunError):
             return not self._ledger.find_opened(served.record).record.rolled_back

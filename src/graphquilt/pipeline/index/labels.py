@@ -141,8 +141,27 @@ class KeptLabels(Frozen):
         return cls.model_validate_json(bytes(section))
 
 
+class TimesRead(Frozen):
+    """What the steps on this night must know of its rows' times."""
+
+    by_split: list[tuple[int, int] | None]
+    """The first and the last second of all its rows, within the window or not."""
+    marks: Milestones
+
+    @classmethod
+    def of(cls, splits: Sequence[SplitFacts]) -> "TimesRead":
+        spans = (split.origin.times for split in splits)
+        return cls(
+            by_split=[
+                (math.floor(span.earliest), math.floor(span.latest)) if span else None for span in spans
+            ],
+            marks=Milestones.merged([split.marks for split in splits]),
+        )
+
+
 class Listed(Outputs):
     labels: Labels
+    times: TimesRead
     codes: LabelCodes
     night: Night
     last_axes: Axes
@@ -235,6 +254,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
     )
     return Listed(
         labels=labels,
+        times=TimesRead.of(splits),
         codes=LabelCodes(
             np.array([split.origin.number for split in new], np.int32),
             *codes_in(labels.types, [[use.name for use in split.types] for split in new]),

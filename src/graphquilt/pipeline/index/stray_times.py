@@ -62,6 +62,27 @@ class Milestones(Frozen):
             since=latest_first[bounds[1:] - 1].tolist(),
         )
 
+    @classmethod
+    def merged(cls, some: Sequence["Milestones"]) -> Self:
+        """About as few as one split would have for all their rows."""
+        every = np.array(
+            [each for own in some for each in zip(own.times, own.rows, own.since, strict=True)], np.int64
+        )
+        if not len(every):
+            return cls(times=[], rows=[], since=[])
+        times, rows, since = every[np.argsort(-every[:, 0], kind="stable")].T
+        later, silences = rows.cumsum() - rows, np.append(0, np.minimum.accumulate(since)[:-1] - times[1:])
+        places, first = [], 0
+        while first < len(times):
+            stop = int(later.searchsorted(later[first] + 1 + later[first] // _ROWS_FOR_EACH_MILESTONE))
+            places += sorted({first, first + int(np.append(0, silences[first + 1 : stop]).argmax())})
+            first = stop
+        return cls(
+            times=times[places].tolist(),
+            rows=np.add.reduceat(rows, places).tolist(),
+            since=np.minimum.reduceat(since, places).tolist(),
+        )
+
     def rows_between(self, after: int, until: int) -> int:
         return sum(rows for time, rows in zip(self.times, self.rows, strict=True) if after < time <= until)
 

@@ -167,6 +167,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         row_sample=compared.counts if compared else None,
         holdout=holdout,
         labels=labels,
+        times=listed.times,
         statistics=total(packed.size),
         inspected=total(inspected),
         damage=total(published.damage),

@@ -9,7 +9,7 @@ from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.common import Turn
 from graphquilt.pipeline.facts import Census, Holdout, PartitionFacts, RunFacts, fitting_names
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.labels import Labels, TimesRead
 from graphquilt.pipeline.index.volunteers import Catalogues
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.drift import Likeness
@@ -55,6 +55,7 @@ def write_manifest(
     row_sample: BlobRef | None,
     holdout: Holdout,
     labels: Labels,
+    times: TimesRead,
     statistics: Frozen,
     inspected: ProbeCounts,
     damage: Damage,
@@ -114,6 +115,7 @@ def write_manifest(
         statistics={
             "cut": statistics.model_dump(mode="json"),
             "holdout": holdout.model_dump(mode="json"),
+            "times": times.model_dump(mode="json"),
             "weights": {name: labels.relations[name].model_dump() for name in labels.relations_with_edges},
             "worst_published_error": max(inspected.errors().values(), default=None),
         },
