@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import json
+import shutil
 import threading
 from unittest.mock import Mock
 
@@ -162,3 +163,19 @@ def test_a_step_that_is_made_again_names_the_erased_as_removed(shop):
     shop.nights("next", incremental=True)
     command(shop.home, "export", shop.out, "--changed-since", "step", "--type", "shopper")
     assert [row["id"] for row in pq.read_table(shop.out).to_pylist() if row["removed"]] == ["s5"]
+
+
+def test_a_copy_of_the_home_does_not_delete_an_outdated_output_to_write_it_again(shop):
+    shop.ask(all='kind = "vectors"')
+    shop.nights("a")
+    before = contents(shop.out / "all/a")
+    shop.home = shutil.copytree(shop.home, shop.folder / "copy")
+    shop.erase()
+    shop.nights("b")
+    command(shop.home, "rollback")
+    with pytest.raises(GraphquiltError, match="delete it yourself"):
+        command(shop.home, "promote", "a")
+    assert contents(shop.out / "all/a") == before
+    shutil.rmtree(shop.out / "all/a")
+    command(shop.home, "promote", "a")
+    assert shop.latest("all") == "a"

@@ -169,14 +169,14 @@ def verify(home: HomeOption, run_id: RunOption = None, accept_cut: AcceptCut = F
         require_noted_end(home)
 
 
-def _sweep_for_good(spaces: list[str], sweep: "Sweep", find_again: Callable[[], list[str]]) -> None:
-    """A repair or a reader may put a copy back on a store that has been swept."""
+def _sweep_for_good(spaces: list[str], sweep: "Sweep", find_again: Callable[[], list[str]]) -> list[str]:
+    """A repair or a reader may put a copy back on a store that has been swept. Returns what is left."""
     for _ in range(_SWEEPS):
         for space in spaces:
             sweep(space, ())
         if not (spaces := spaces and sorted(set(spaces).intersection(find_again()))):
-            return
-    raise UnavailableError(f"{len(spaces)} space(s), such as {spaces[0]}, are still there: repeat this")
+            break
+    return spaces
 
 
 def adopt(
@@ -199,11 +199,15 @@ def adopt(
         sweep = sweeper(ledger := Ledger(catalog), blobs)
         unknown = unknown_spaces(ledger, blobs)
         if delete_unknown:
-            _sweep_for_good(unknown, sweep, lambda: unknown_spaces(ledger, blobs))
+            left = _sweep_for_good(unknown, sweep, lambda: unknown_spaces(ledger, blobs))
             free_abandoned(ledger, blobs)
             free_old_directions(ledger, blobs)
             blobs.require_swept()
             give_up(ledger)
+            if left and not missed:
+                raise UnavailableError(
+                    f"{len(left)} space(s), such as {left[0]}, are still there: repeat this"
+                )
         else:
             preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.
     if unknown:

@@ -11,6 +11,7 @@ blobs/              its blobs
 log.jsonl           and its log
 restored/NAME/      the catalog/ and blobs/ that a restore made, and that are used in place of those above
 pointers/           which of those is in use
+owner/              what tells the home from its copies, once it has an [[output]]
 
 A bucket holds only the settings, the catalog and the blobs. Its log, and the scratch of embedded runs, stay
 on this machine.

@@ -16,7 +16,7 @@ from pydantic import ValidationError
 
 from graphquilt import children
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import GraphquiltError
+from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import Kind
@@ -164,6 +164,8 @@ class Nightly:
         stored = _all(self._ledger).get(key := nightly_key(run.space, place))
         there = [each for each, _ in listed(self._ledger) if each.place == place and each.state != "waiting"]
         is_ours = stored is not None and stored.named.owner == self._owner
+        if not is_ours and any(each.state == "outdated" for each in there):
+            raise UsageError(f"{place} is outdated, but is not shown to be this home's: delete it yourself")
         is_live = any(each.state in ("complete", "replaced") for each in there) and removal.is_complete(place)
         if not (stored and is_ours and (there or stored.named.work)) or is_live:
             return False
