@@ -6,7 +6,7 @@
 
 **Cause.** As in ju9: what lay a day after the step's median was ignored.
 
-**Fix.** That of ju9.
+**Fix.** That of ju9. A step also records the latest date that it does not believe, which `compare` heeds as it does a night's.
 
 **Cost.** None.
 

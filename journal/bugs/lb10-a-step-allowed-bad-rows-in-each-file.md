@@ -6,7 +6,7 @@
 
 **Cause.** Each excerpt was checked alone.
 
-**Fix.** Steps record each file's bad rows, add them to the night's, and warn. `status` does not yet count them.
+**Fix.** Steps record each file's bad rows, add them to the night's, and warn. `status` counts them.
 
 **Cost.** A file beyond the limit is set aside.
 

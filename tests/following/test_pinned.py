@@ -3,12 +3,17 @@
 import json
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 
 import graphquilt
 from graphquilt.driver import recorder
+from graphquilt.following.follower import OvertakenError
+from graphquilt.home import Home
+from graphquilt.pin import connected
 from graphquilt.runs import stepping
+from graphquilt.runs.ledger import Ledger
 from tests.earlier_homes import command
 from tests.following.shop import Shop, hour
 
@@ -97,3 +102,23 @@ def test_each_output_says_what_times_its_run_knew(tmp_path):
     claims = [json.loads((tmp_path / name / "_EXPORT").read_text()) for name in ("vectors", "table", "step")]
     for found in listed, claims:
         assert [[each[key] for key in ("date", "window", "newest_edge")] for each in found] == expected
+
+
+def test_a_follower_that_always_comes_first_does_not_starve_a_pin(shop, monkeypatch):
+    def overtaken(ledger, *arguments, **options):
+        shop.write(f"date=2027-01-10/{len(tries)}", hour(len(tries)))
+        tries.append(None)
+        assert len(tries) < 4
+        with suppress(OvertakenError):
+            look()
+        return change(ledger, *arguments, **options)
+
+    expected, tries, change = shop.expected(), [], Ledger.change
+    with shop.looking() as look, connected(Home(shop.home)) as (ledger, _):
+        with monkeypatch.context() as patch:
+            patch.setattr(Ledger, "change", overtaken)
+            ledger.roll_back("night", pin=True)
+        assert shop.degrees() == expected
+        command(shop.home, "unpin")
+        look()
+    assert shop.degrees() == shop.expected()

@@ -226,6 +226,7 @@ def test_the_limit_on_bad_rows_is_for_a_table_and_not_for_each_file(shop, capsys
     shop.write(f"{TODAY}/0", hour(0), purchases(1, [1, 2], 30).assign(src=None))
     graphquilt.embed(table, shop.home, incremental=True, **QUIETLY).close()
     assert "skipped 2 of the 302 rows" in capsys.readouterr().err
+    assert "they skipped 2 bad rows" in command(shop.home, "status")
     shop.write(f"{TODAY}/1", hour(1), purchases(1, [1, 2], 90).assign(src=None))
     with pytest.raises(graphquilt.BadInputError, match="too many bad rows"):
         graphquilt.embed(table, shop.home, incremental=True, **QUIETLY)

@@ -26,6 +26,8 @@ def print_status(status: RunStatus) -> None:
     if step := status.step:
         aside = f", and set {step.set_aside:,} aside" if step.set_aside else ""
         echo(f"it is step {step.number:,} on run {step.night}. The steps took {step.edges:,} rows{aside}")
+        if step.skipped:
+            echo(f"warning: they skipped {step.skipped:,} bad rows")
         if step.reason:
             echo(f"warning: {step.reason}")
         echo("but for the newest edge, the counts, the digest and the exports, the rest is of that night")

@@ -20,7 +20,7 @@ from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
 from graphquilt.hangs import lock_within
 from graphquilt.home import Home, Port
 from graphquilt.home.setup import create_cluster
-from graphquilt.paths import LOCK_SECONDS, PYTHON, private_folder
+from graphquilt.paths import LOCK_SECONDS, PYTHON, private_folder, with_our_imports
 from graphquilt.upgrade import COMMAND, UpgradeNeededError
 
 LOOPBACK: Final = "127.0.0.1"
@@ -117,7 +117,7 @@ def start(home: Home, name: str) -> int:
         (os.POSIX_SPAWN_OPEN, 1, str(log_file(home, name)), os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644),
         (os.POSIX_SPAWN_DUP2, 1, 2),
     ]
-    return os.posix_spawn(sys.executable, command, os.environ, file_actions=streams, setsid=True)
+    return os.posix_spawn(sys.executable, command, with_our_imports(), file_actions=streams, setsid=True)
 
 
 def log_file(home: Home, name: str) -> Path:

@@ -343,7 +343,7 @@ class Dispatcher:
 
     def _heard(self, trouble: Trouble, now: float) -> Collection[str]:
         """If most machines have found bad input, one that cannot reach storage is not awaited for long."""
-        reports = sum(error.kind == "bad input" for error in trouble.errors.values())
+        reports = sum(error.kind in ("changed file", "bad input") for error in trouble.errors.values())
         is_most = reports >= 2 and 2 * reports > len(self.machines.fit)
         has_waited = now - trouble.since >= blame.SECOND_MACHINE_SECONDS
         return trouble.machines if is_most and has_waited else trouble.errors

@@ -13,6 +13,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.driver.election import DeposedError, OrderedKey
 from graphquilt.errors import BadInputError, GraphquiltError, brief
+from graphquilt.inputs.files import FileChangedError
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.runs import promotion, receipt_batches, unknown
 from graphquilt.runs.ledger import (
@@ -42,10 +43,17 @@ class End(NamedTuple):
     manifest: Result | None = None
     bad_input: bool = False
     cache: BlobRef | None = None
+    file_changed: bool = False
 
     @classmethod
     def by(cls, error: GraphquiltError) -> Self:
-        return cls("failed", str(error), error.exit_code, bad_input=isinstance(error, BadInputError))
+        return cls(
+            "failed",
+            str(error),
+            error.exit_code,
+            bad_input=isinstance(error, BadInputError),
+            file_changed=isinstance(error, FileChangedError),
+        )
 
 
 class EndedError(Exception):
@@ -218,6 +226,7 @@ class Recorder:
             expect={LEADER: self._fence},
             exit_code=end.exit_code,
             bad_input=end.bad_input,
+            file_changed=end.file_changed,
         )
         return end.state if is_stopped else None
 

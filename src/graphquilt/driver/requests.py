@@ -26,6 +26,7 @@ from graphquilt.errors import (
     brief,
     describe,
 )
+from graphquilt.inputs.files import FileChangedError
 from graphquilt.published.export.places import OutOfReachError
 from graphquilt.runs.records import Cost, TaskId
 from graphquilt.settings import Frozen
@@ -36,10 +37,11 @@ RESULTS_PER_PAGE: Final = 512
 _PAGES_AT_ONCE: Final = 16
 
 FailureKind: TypeAlias = Literal[
-    "out of reach", "bad input", "usage", "broken promise", "unavailable", "lost", "crash"
+    "out of reach", "changed file", "bad input", "usage", "broken promise", "unavailable", "lost", "crash"
 ]
 ERRORS: Final[Mapping[FailureKind, type[GraphquiltError]]] = {
     "out of reach": OutOfReachError,
+    "changed file": FileChangedError,
     "bad input": BadInputError,
     "usage": UsageError,
     "broken promise": BrokenPromiseError,

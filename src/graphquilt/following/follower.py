@@ -118,6 +118,7 @@ class Follower:
         self._noted: list[Step] = []
         self._refused: dict[FileKey, str] = {}
         self._said: set[str] = set()
+        self._gone: set[FileKey] = set()
 
     def close(self) -> None:
         self._stack.close()
@@ -265,6 +266,7 @@ class Follower:
         """Take as many steps as the new rows need. The last gets the ID, and is then taken even if empty."""
         self._learn_of_erasures()
         self._known.undo()
+        self._gone = found.gone
         batch, faults, is_done = self._batch(), list(found.faults), True
         late = time.monotonic() + _SECONDS_FOR_OLD_FILES
         for arrival in found.arrivals:
@@ -428,12 +430,17 @@ class Follower:
         )
         facts = batch.recorded(self._blobs, self.tip.night.step_input_space, loaded.keys, rows, types, marks)
         loaded = self._moved(loaded, rows, batch.relations, latest)
+        last = int(rows.times.max(initial=(before and before.stray) or latest))
         tip = self._writer.add(
             self.tip,
             _as_touched(loaded),
             types=types,
             relations=batch.relations,
             latest=latest,
+            stray=last if last > latest else None,
+            skipped=sum(
+                count for file, count in (self._skipped | batch.skipped).items() if file not in self._gone
+            ),
             edges=len(rows.times),
             set_aside=int(is_unsound.sum()),
             reason=reason,

@@ -19,7 +19,7 @@ from graphquilt.errors import (
     BlobUnreachedError,
 )
 from graphquilt.inputs.erased import Erased
-from graphquilt.inputs.files import CODECS, PARQUET_SUFFIXES, SourceFile, whole_lines
+from graphquilt.inputs.files import CODECS, PARQUET_SUFFIXES, ArchivedError, SourceFile, whole_lines
 from graphquilt.inputs.folders import Folders
 from graphquilt.inputs.found import BoundFile, FoundTable
 from graphquilt.inputs.inspection import bound, list_tables, opened_file, with_kinds_of_ids
@@ -43,7 +43,7 @@ from graphquilt.inputs.spans import Span, Window
 from graphquilt.inputs.splits import Snapshot, listed_split
 from graphquilt.inputs.spool import Spool
 from graphquilt.inputs.tables import Graph
-from graphquilt.inputs.windowing import within_window
+from graphquilt.inputs.windowing import is_named_long_before, within_window
 from graphquilt.settings import IGNORED, InputSettings
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.bucket import in_parallel
@@ -98,6 +98,8 @@ class Found(NamedTuple):
         if one == other or not (one in self.tables and other in self.tables):
             return True
         a, b = self.tables[one], self.tables[other]
+        if a.declared.is_state or b.declared.is_state:
+            return False
         ours, theirs = (
             {
                 label: name
@@ -287,7 +289,13 @@ class Arrivals:
 
     def _arrival(self, key: FileKey, table: FoundTable, source: SourceFile, spool: Spool) -> Arrival:
         since, until = Window.of(table.settings).bounds
-        if (file := opened_file(source, table, KnownFiles(), spool)) is None:
+        try:
+            file = opened_file(source, table, KnownFiles(), spool)
+        except ArchivedError:
+            if not is_named_long_before(source.name, _narrowed(table, self.since_of(key[0]), until).settings):
+                raise
+            file = None
+        if file is None:
             return Arrival(Seen(*key, ANY_TIME, math.inf), None)
         span = span_of(file)
         if "time" not in file.binding:
@@ -322,10 +330,13 @@ def _opened(
     table: FoundTable, source: SourceFile, since: float, until: float, spool: Spool
 ) -> BoundFile | None:
     """With only the rows between those times."""
+    file = opened_file(source, _narrowed(table, since, until), KnownFiles(), spool)
+    return file and within_window(file, keeps_undated=False)
+
+
+def _narrowed(table: FoundTable, since: float, until: float) -> FoundTable:
     bounds = {
         name: datetime.fromtimestamp(bound, UTC) if math.isfinite(bound) else None
         for name, bound in (("since", since), ("until", until))
     }
-    narrowed = replace(table, settings=table.settings.model_copy(update=bounds))
-    file = opened_file(source, narrowed, KnownFiles(), spool)
-    return file and within_window(file, keeps_undated=False)
+    return replace(table, settings=table.settings.model_copy(update=bounds))

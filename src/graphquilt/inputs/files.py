@@ -64,7 +64,7 @@ UNREADABLE: Final = "unreadable"
 """The edition of a file of which nothing is known."""
 
 
-class InputChangedError(BadInputError):
+class FileChangedError(BadInputError):
     """A file has gone or changed since it was listed, as in a compaction. The input may well be sound."""
 
 
@@ -324,11 +324,11 @@ class _LocalFile:
                 size = file.readinto(data)
                 now = os.fstat(file.fileno())
         except FileNotFoundError as error:
-            raise InputChangedError(f"{self.name}: {error.strerror}") from error
+            raise FileChangedError(f"{self.name}: {error.strerror}") from error
         except OSError as error:
             raise failure_to_read(f"{self.name}: {error.strerror}", error) from error
         if _version_of(now) != self.version:
-            raise InputChangedError(f"{self.name}: it changed while the snapshot was being taken")
+            raise FileChangedError(f"{self.name}: it changed while the snapshot was being taken")
         return data[:size]
 
 
@@ -379,9 +379,9 @@ def bucket_errors(url: str) -> Iterator[None]:
     try:
         yield
     except exceptions.PreconditionError as error:
-        raise InputChangedError(f"{url}: it has changed since the snapshot was taken") from error
+        raise FileChangedError(f"{url}: it has changed since the snapshot was taken") from error
     except FileNotFoundError as error:
-        raise InputChangedError(f"{url}: no such object") from error
+        raise FileChangedError(f"{url}: no such object") from error
     except exceptions.BaseError as error:
         if re.search("InvalidObjectState|BlobArchived", str(error)):
             raise ArchivedError(f"{url}: it is in an archive; restore it, or leave it out") from None

@@ -117,9 +117,10 @@ def list_tables(
     forgives: bool = False,
 ) -> list[_Listing]:
     """The last three are for each table's `Sieve`."""
-    memory = memory or Memory()
     described = tables_of(graph, settings)
     is_alone = len(described) == 1
+    if not memory and len({canonical(location(table) or "") for table, _ in described}) < len(described):
+        memory = Memory()  # The listing of a large lake is kept only if another table needs it.
     listings = []
     for index, (table, own_settings) in enumerate(described):
         columns_in(own_settings.where)  # A mistake in it is told before any file is listed.

@@ -1,5 +1,6 @@
 """A night's *roster* lists the files that it saw, so that a step can tell what is new, gone or copied."""
 
+import json
 import math
 import zlib
 from collections import Counter
@@ -64,7 +65,8 @@ def table_keys(tables: Iterable[FoundTable]) -> dict[FoundTable, str]:
 
 def reading_of(table: FoundTable) -> str:
     """All the settings that decide which edges a row within the window gives."""
-    return _short(table.settings.model_dump_json(exclude={"since", "until", "max_bad_rows"}))
+    how = table.settings.model_dump(exclude={"since", "until", "max_bad_rows"})
+    return _short(json.dumps(how, sort_keys=True))
 
 
 def key_of(table: str, file: SourceFile) -> FileKey:

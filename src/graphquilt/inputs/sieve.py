@@ -36,6 +36,11 @@ class Memory:
         return self._before.get(key, (None, None))[1]
 
 
+class _Forgetful(Memory):
+    def once(self, key: Hashable, find: Callable[[], T], state: Callable[[], object] | None = None) -> T:
+        return find()
+
+
 class Sieve:
     """Unless `matters` holds for its name, a file in a folder of edges is neither listed nor judged.
 
@@ -52,7 +57,7 @@ class Sieve:
         forgives: bool = False,
     ) -> None:
         self.matters, self.enters, self.forgives = matters, enters, forgives
-        self.memory = memory or Memory()
+        self.memory = memory or _Forgetful()
         self.passed_over: list[SourceFile] = []
         self.not_entered: set[str] = set()
 

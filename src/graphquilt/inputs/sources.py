@@ -13,8 +13,8 @@ from graphquilt.errors import AccessDeniedError, BadInputError
 from graphquilt.inputs import commits, naming, text
 from graphquilt.inputs.files import (
     DATA_SUFFIXES,
+    FileChangedError,
     FileKind,
-    InputChangedError,
     SourceFile,
     bucket_errors,
     failure_to_read,
@@ -152,7 +152,7 @@ def _in_table(
                 except (OSError, BadInputError) as error:
                     has_gone = isinstance(error, FileNotFoundError) and not Path(folder, name).is_symlink()
                     if not sieve.forgives:
-                        raise InputChangedError(_reason(error)) if has_gone else error from None
+                        raise FileChangedError(_reason(error)) if has_gone else error from None
                     if not has_gone:
                         faults([name], _reason(error))
         data = naming.data_files(folder, files, faults)

@@ -28,8 +28,8 @@ from graphquilt.inputs.conditions import columns_in
 from graphquilt.inputs.deletions import Deleted
 from graphquilt.inputs.files import (
     ColumnNames,
+    FileChangedError,
     FileKind,
-    InputChangedError,
     SourceFile,
     failure_to_read,
     open_file,
@@ -302,7 +302,7 @@ def _open_logged(logged: _Logged, holds: FileKind, sieve: Sieve) -> list[SourceF
             if sieve.forgives:
                 return SourceFile.unreadable(name, holds, str(error))
             # A file that the log names is never deleted in a sound table.
-            raise BadInputError(str(error)) if isinstance(error, InputChangedError) else error from None
+            raise BadInputError(str(error)) if isinstance(error, FileChangedError) else error from None
         constants, deleted = logged.constants[location], logged.deleted.get(location)
         return replace(file, names=logged.names, version=logged.version, constants=constants, deleted=deleted)
 

@@ -38,13 +38,14 @@ scratch-receipts/...           likewise, those that go once the run is over
 history/SPACE/BATCH            a list of HistoryEntry
 spaces/SPACE                   a note that lets retention sweep a space that no run owns
 holds/, lasting/, lapsed/      someone needs a run's blobs; see `storage.catalog.holds`
+halted                         present while a rollback needs the steps to stand still
 restored-elsewhere             present if a cluster's catalog may be a copy; see `exporting.owners`
 preserved                      the runs whose blobs stay for others that we do not know; see `unknown`
 """
 
 import secrets
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import datetime
 from itertools import chain
 from typing import Annotated, Final, NamedTuple, Unpack
@@ -82,7 +83,7 @@ from graphquilt.runs.records import (
     Step,
 )
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.catalog import ABSENT, Catalog, readable_values, timers, value_of
+from graphquilt.storage.catalog import ABSENT, Catalog, Lease, readable_values, timers, value_of
 from graphquilt.storage.catalog.holds import FREED, Hold, Holds, space_key
 from graphquilt.storage.grouping import batched
 from graphquilt.upgrade import doubts
@@ -93,6 +94,8 @@ PINNED: Final = "pinned"
 SUCCESSION: Final = "succession"
 ORDER: Final = "order"
 ROLLBACK: Final = "rollback"
+HALTED: Final = "halted"
+_HALT_SECONDS: Final = 60
 LEADER: Final = "leader"
 HEARTBEAT: Final = "pulse"
 FAILOVERS: Final = "reliefs"
@@ -561,6 +564,7 @@ class Ledger:
         expect: Mapping[str, int],
         exit_code: int = 1,
         bad_input: bool = False,
+        file_changed: bool = False,
     ) -> bool:
         """End a run that is not complete."""
         return self.change(
@@ -570,6 +574,7 @@ class Ledger:
             reason=reason,
             exit_code=exit_code,
             bad_input=bad_input,
+            file_changed=file_changed,
             ended=_now(),
         )
 
@@ -602,6 +607,7 @@ class Ledger:
             reason=None,
             exit_code=0,
             bad_input=False,
+            file_changed=False,
             ended=None,
             made_room=False,
             terms=terms,
@@ -719,18 +725,25 @@ class Ledger:
         Runs that have already begun will be held when they end.
         """
         token = secrets.token_hex(8).encode()
-        while True:
-            current = self.pointer().revision  # The choice of the one before holds only while this does.
-            target = self.find(run_id or self.before_the_last_run().id)
-            if (state := target.record.state) != "published":
-                hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
-                raise UsageError(f"run {run_id} is {state}: only a published run can be rolled back to{hint}")
-            try:
-                is_done = self._roll_back(target, step, current, token, pin)
-            except OutcomeUnknownError:
-                is_done = self._settle_rollback(target, step, current, token, pin)
-            if is_done:
-                return (step or target.record).id
+        lease = None
+        with ExitStack() as stack:
+            while True:
+                current = self.pointer().revision  # The choice of the one before holds only while this does.
+                target = self.find(run_id or self.before_the_last_run().id)
+                if (state := target.record.state) != "published":
+                    hint = f"; `graphquilt promote {run_id}` makes it current" if state == "held" else ""
+                    raise UsageError(
+                        f"run {run_id} is {state}: only a published run can be rolled back to{hint}"
+                    )
+                try:
+                    is_done = self._roll_back(target, step, current, token, pin)
+                except OutcomeUnknownError:
+                    is_done = self._settle_rollback(target, step, current, token, pin)
+                if is_done:
+                    return (step or target.record).id
+                if not lease:  # A follower that is nearer to the catalog could come first every time.
+                    stack.callback((lease := Lease(self.catalog, _HALT_SECONDS)).release)
+                    self.catalog.commit(expect={}, put={HALTED: b"1"}, lease=lease.id)
 
     def before_the_last_run(self) -> RunRecord:
         night = self.current()

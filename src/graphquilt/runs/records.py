@@ -207,7 +207,11 @@ class Step(Frozen):
     reason: str | None
     """Why this step set some aside."""
     latest: int
-    """The time of the newest of those rows."""
+    """The time of the newest of those rows that is believed."""
+    stray: int | None = Field(default=None, exclude_if=lambda time: time is None)
+    """That of the latest, if one's date was too late to be believed."""
+    skipped: int = Field(default=0, exclude_if=lambda rows: not rows)
+    """How many bad rows the steps have skipped."""
     followed: bool
     """Whether `follow` made it. Otherwise `run --incremental` did."""
     made: float
@@ -305,6 +309,8 @@ class RunRecord(Frozen):
     exit_code: int = 0
     bad_input: bool = False
     """Whether it failed because of its input. Other mistakes, such as wrong keys, have the same exit code."""
+    file_changed: bool = Field(default=False, exclude_if=lambda has: not has)
+    """Whether that was only a file which had gone or changed since the snapshot."""
     ended: float | None = None
     manifest: BlobRef | None = None
     axes_from: BlobRef | None = Field(default=None, exclude_if=lambda manifest: not manifest)
@@ -564,6 +570,7 @@ class RecordChanges(TypedDict, total=False):
     concerns: tuple[str, ...]
     exit_code: int
     bad_input: bool
+    file_changed: bool
     ended: float | None
     manifest: BlobRef
     facts: RunFacts

@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobMissedError, UnknownRunError
-from graphquilt.runs.ledger import CURRENT, PINNED, Ledger, line_key, named_step_key, run_key
+from graphquilt.runs.ledger import CURRENT, HALTED, PINNED, Ledger, line_key, named_step_key, run_key
 from graphquilt.runs.records import Line, RunRecord, Step
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT
@@ -142,7 +142,9 @@ class Steps:
     def _swap(self, tip: Tip, line: Line, expect: dict[str, int], also: dict[str, Step]) -> Tip | None:
         key = line_key(tip.night)
         put = {name: value.model_dump_json().encode() for name, value in ((key, line), *also.items())}
-        revision = not tip.is_pinned and self._catalog.commit(expect=tip.fence | expect, put=put)
+        revision = not tip.is_pinned and self._catalog.commit(
+            expect=tip.fence | expect | {HALTED: ABSENT}, put=put
+        )
         return Tip(tip.night, line, tip.fence | {key: revision}) if revision else None
 
 

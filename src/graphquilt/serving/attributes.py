@@ -7,7 +7,7 @@ from typing import Final
 
 from graphquilt.errors import BadInputError, UnavailableError
 from graphquilt.inputs import schema
-from graphquilt.inputs.files import InputChangedError, SourceFile
+from graphquilt.inputs.files import FileChangedError, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.inspection import inspect, list_tables
 from graphquilt.inputs.rows import by_table, check_tallies
@@ -64,7 +64,7 @@ class AttributesWatcher(Watcher[Attributes]):
             elif self._seen == before or not self.latest or self._has_settled_enough(files):
                 try:
                     self.latest, self._mistake = Version(self._read(files), now), None
-                except InputChangedError:
+                except FileChangedError:
                     if not self.latest:
                         raise
                     return
