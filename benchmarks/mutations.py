@@ -168,9 +168,9 @@ MUTATIONS = {
         after="if True:  # It was given only",
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
-    "a changed node starts where it was": Mutation(
-        before="codes[before.changed] = 0",
-        after="codes[before.changed] += 0",
+    "a wiped node starts where it was": Mutation(
+        before="codes[before.wiped] = 0",
+        after="codes[before.wiped] += 0",
         tests="pipeline/test_changes.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(

@@ -85,7 +85,6 @@ def test_a_hub_that_replaces_its_edges_is_noticed():
             arcs,
             np.append(0, np.arange(fans) + first),
             ["edge"],
-            RunSettings(),
             Reserve(sampled=0, unseen=0),
             -1,
         )[0].signatures.view(np.uint8)

@@ -19,12 +19,12 @@ from graphquilt.errors import BadInputError, UsageError
 from graphquilt.kernels.columns import I64
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.keys import Keys
-from graphquilt.kernels.randomness import derive
 from graphquilt.method import signatures
 from graphquilt.pipeline.facts import short_name
 from graphquilt.published.directory import read_shard
 from graphquilt.published.ids import Id, id_array
 from graphquilt.runs.records import RunRecord
+from graphquilt.upgrade.checksums import seed_of_checksums
 
 _ARC = np.dtype([("node", np.int64), ("time", np.float64), ("relation", np.int64), ("hash", np.int64)])
 
@@ -117,10 +117,9 @@ class Trained(NamedTuple):
     ) -> dict[str, NDArray[np.void]]:
         """Those of these nodes, in both directions, by node and then by time."""
         found = {type: [np.empty(0, _ARC)] for type in nodes}
-        settings = self.record.spec.settings
         for kind, table in edges._replace(erased_by=self.record.spec.snapshot.erased).read() if nodes else ():
             ends = ("src", kind.src_type), ("dst", kind.dst_type)
-            seed = derive(kind.relation, settings.weights, settings.relation_weights.get(kind.relation, 1.0))
+            seed = seed_of_checksums(kind.relation, self.record.spec.settings, self.record.code_version)
             for is_backward, ((own, type), (other, other_type)) in enumerate([ends, ends[::-1]]):
                 if type in nodes and kind.relation in self.run.relations:
                     some = table.filter(pc.is_in(table[own], nodes[type]))

@@ -58,7 +58,7 @@ def newcomers(arcs: Arcs, table: I8, changed: Mask) -> Mask:
     """
     own = table[: arcs.nodes]
     fit = row_dots(fixed_point.as_floats(own), unit(arcs.sums(table)))
-    is_astray = changed & (arcs.counts() > 0) & (fit < tuning.LEAST_FIT_OF_A_CHANGED_LANDMARK)
+    is_astray = changed & (arcs.counts() > 0) & (fit < tuning.LEAST_FIT_OF_A_CHANGED_NODE)
     return np.asarray(is_astray | ~fixed_point.has_vector(own))
 
 
@@ -74,21 +74,20 @@ def settle_newcomers(arcs: Arcs, table: I8, vectors: F32, is_new: Mask) -> F32:
     return np.where(is_new[:, None], _mixed(arcs, table, tuning.OWN_WEIGHT_IN_DIFFUSION), vectors)
 
 
-def agreement(arcs: Arcs, table: I8, nodes: I64) -> float:
-    """How well the vectors suit the links.
+def agreement(arcs: Arcs, table: I8, nodes: I64) -> F32:
+    """A vote for each of some links whose ends have vectors: 1 if it is shorter than a random one, or -1.
 
-    It is about 0 for vectors of another graph, and 1 if linked landmarks are always nearer than random ones.
+    Their mean is about 0 for vectors of another graph.
     """
-    probes = np.arange(0, len(arcs.heads), len(arcs.heads) // 100_000 + 1)
+    has_vector, tails = fixed_point.has_vector(table), arcs.tails()
+    probes = np.flatnonzero(has_vector[tails] & has_vector[arcs.heads])
+    probes = probes[:: len(probes) // 100_000 + 1]
     heads = arcs.heads[probes]
-    rows = np.stack([arcs.tails()[probes], heads, np.roll(heads, len(heads) // 2)])
+    rows = np.stack([tails[probes], heads, np.roll(heads, len(heads) // 2)])
     at_tail, at_head, at_other = (
         _without_types(fixed_point.as_floats(table[each]), nodes[each]) for each in rows
     )
-    nearer = np.sign(row_dots(at_tail, at_head - at_other))
-    compared = nearer[fixed_point.has_vector(table)[rows].all(axis=0)]
-    # If only a few landmarks had a vector, the result is scaled down, however well those agree.
-    return float(compared.sum(dtype=np.float64) / max(len(compared), len(nearer) / 4, 1))
+    return np.sign(row_dots(at_tail, at_head - at_other))
 
 
 def _mixed(arcs: Arcs, table: I8, own_weight: float) -> F32:

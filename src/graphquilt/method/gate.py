@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
-from graphquilt.kernels.grouping import group
+from graphquilt.kernels.grouping import distinct, group
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
@@ -137,7 +137,7 @@ def _has_frame_left_last_night(subgraph: Subgraph) -> bool:
     is_own = (anchors.rows < subgraph.arcs.nodes) & ~anchors.held_out
     before = subgraph.last_night[anchors.rows[is_own]]
     cosines = fixed_point.cosines(before, fixed_point.from_codes(anchors.codes[is_own]))
-    cosines = cosines[fixed_point.has_vector(before)]
+    cosines = cosines[fixed_point.has_vector(before) & ~subgraph.changed[anchors.rows[is_own]]]
     return len(cosines) >= _FEWEST_NODES and bool(np.median(cosines) < tuning.NEAR_ENOUGH)
 
 
@@ -219,8 +219,11 @@ def _turning_error(
 
     Each keeps a trace of its own start, so this has its evidence however few or vague the anchors are. If the
     nodes have turned, the rotation must bring them back. If they have not, the anchors must not have either.
+    Nodes with the same neighbours, such as the leaves of a hub, move as one and so are one witness.
     """
-    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs
+    ordinary = np.flatnonzero(~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs)
+    firsts, _ = distinct(started.around[ordinary].view(np.int64).sum(axis=1))
+    is_ordinary = np.bincount(ordinary[firsts], minlength=len(started.rows)) > 0
     # A node that the frame did not reach has started at random. It may keep a trace of that, but need not.
     is_reached = is_ordinary & (row_dots(started.own, started.around) > tuning.MARGIN_AFTER_TRAINING)
 

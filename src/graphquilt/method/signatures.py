@@ -15,7 +15,7 @@ import numpy as np
 
 from graphquilt.kernels.columns import I32, I64, U8, Mask, Width
 from graphquilt.kernels.compiling import inline
-from graphquilt.kernels.randomness import mix
+from graphquilt.kernels.randomness import derive, mix
 from graphquilt.kernels.simd import least_bytes
 from graphquilt.method.weights import OCTAVE
 
@@ -33,6 +33,11 @@ EMPTY = (1 << 8 * LANES) - 1
 _GROWTH = 1 / 8
 """A degree that moves by more than this share is a change, whatever the signature says."""
 _BITS_WITHOUT_WEIGHTS = (1 << 24) - 1
+
+
+def seed_of(relation: str) -> int:
+    """Of its edges' hashes, however those are weighed. Stored signatures depend on these very words."""
+    return derive(relation, "tempered", 1.0)
 
 
 @inline

@@ -62,7 +62,9 @@ class Subgraph:
     population: Population
     temperature: float
     last_night: I8
-    """A row for each own node, which is zero if it has changed. On a fresh night there are none."""
+    """A row for each own node, which is zero if it starts anew. On a fresh night there are none."""
+    changed: Mask
+    """For each of those rows."""
     waiting: Mask | None = None
     """The rows that need not be trained until the stitch: see `with_controls`."""
 
@@ -70,6 +72,10 @@ class Subgraph:
         marked = np.zeros(len(self.handles), np.bool_)
         marked[rows] = True
         return marked
+
+    def without_vectors(self, rows: Mask) -> "Subgraph":
+        """With these own nodes starting anew."""
+        return replace(self, last_night=self.last_night * ~rows[:, None])
 
     def alone(self) -> "Subgraph":
         """Without the other neighbours. Of the sample of the whole graph, only the anchors have vectors."""

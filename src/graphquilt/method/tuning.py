@@ -144,6 +144,8 @@ DEGREE_OF_HALF_RELIABILITY = 20
 and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
+MOVE_OF_A_STILL_NODE = 0.05
+"""In that fit a node weighs 1 / (this + 1 - its cosine with last night)^2, so those that stood still decide."""
 LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
 """Its cosine with the mean of its neighbours before the third round. With less, it meets them halfway."""
 
@@ -205,7 +207,7 @@ NOISE_OF_NEW_LANDMARKS = 0.1
 """New landmarks with the same links must not get the same vector."""
 DIFFUSIONS_OF_NEWCOMERS = 4
 """On a continued night. These are not whitened, so with many more a new market would shrink to a point."""
-LEAST_FIT_OF_A_CHANGED_LANDMARK = 0.25
+LEAST_FIT_OF_A_CHANGED_NODE = 0.25
 """The cosine of its old vector with the mean of those that it is now linked to. Chance stays under this."""
 
 # The cut.
@@ -257,6 +259,8 @@ DEGREE_OF_FULL_MARGIN = 12
 """A node with more arcs cannot be so near to each, and so is given a smaller margin."""
 CROWD_OF_A_PARTITION = 1 / 8
 """An arc is no fair probe if either end is tied to this share of a partition."""
+SMALLEST_CROWD = 64
+"""Nor is an anchor with that share held out, unless it has fewer arcs than this, as in a tiny partition."""
 NEAR_ENOUGH = 0.5
 """A tail with this cosine to its head has not missed. In a tight group any other node may be just as near."""
 LEAST_ROOM_OF_CHANCE = 0.25

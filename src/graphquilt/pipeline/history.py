@@ -58,12 +58,17 @@ class History(Columns):
 
     Its old vector told of that edge, and its neighbours were drawn to that vector.
     """
+    wiped: Mask
+    """Whether it has changed, and may not start from last night's vector.
+
+    That told of erased or reserved edges, or training makes nothing of the node on one of the nights.
+    """
     displaced: Mask
     """Whether it is new, or has changed so much that last night's vector is no guide to its neighbours."""
     uprooted: Mask
-    """Whether it has lost half of its edges or a relation since the last night, and so maybe its ties."""
+    """Whether it is forgetting, and has lost half of its edges or a relation, and so maybe its ties."""
     shrunken: Mask
-    """Whether it has lost most of its edges."""
+    """Whether it is forgetting, and has lost most of its edges."""
     settled: Mask
     """Whether it had several edges last night."""
     was_idle: Mask
@@ -85,6 +90,8 @@ class Changes(Frozen):
     """Those of these that have none tonight."""
     agreeing_lanes: int
     """In the signatures of those that had edges."""
+    carried_over: int = 0
+    """Those that keep last night's vectors as their starts."""
 
     @property
     def are_few(self) -> bool:
@@ -238,6 +245,8 @@ def compare_with_last_run(
         changed |= signatures.have_left(before.baselines, signed.signatures, degrees)
         rewired |= before.baselines != 0
         uprooted |= before.baselines == _UPROOTED
+    forgetting = lost_rows & rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS))
+    wiped = changed & (new | forgetting | was_idle | signatures.are_untrained(signed.signatures))
     with_edges = (degrees > 0) | (before.degrees > 0)
     counts = Changes(
         nodes=len(rows),
@@ -246,6 +255,7 @@ def compare_with_last_run(
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
+        carried_over=(with_edges & ~wiped).sum(),
     )
     history = History(
         tables=before.tables,
@@ -253,10 +263,11 @@ def compare_with_last_run(
         partitions=before.partitions,
         changed=changed,
         rewired=rewired,
-        forgetting=lost_rows & rewired & (before.degrees > 0) & (changed | (degrees < MOST_ARCS)),
+        forgetting=forgetting,
+        wiped=wiped,
         displaced=changed & ~signatures.have_kept_their_place(agreeing, before.degrees, degrees),
-        uprooted=uprooted & (degrees > 0),
-        shrunken=2 * degrees < before.degrees,
+        uprooted=forgetting & uprooted & (degrees > 0),
+        shrunken=forgetting & (2 * degrees < before.degrees),
         settled=before.degrees >= SEVERAL_EDGES,
         was_idle=was_idle,
         awakened=was_idle & (before.degrees == 0) & (degrees > 0),

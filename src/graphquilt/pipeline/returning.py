@@ -27,6 +27,7 @@ class Whereabouts(Columns):
     changed: Mask
     rewired: Mask
     forgetting: Mask
+    wiped: Mask
     uprooted: Mask
     settled: Mask
     types: I32

@@ -21,6 +21,8 @@ from graphquilt.pipeline.layout import layout
 
 _LEAST_AGREEMENT = 0.2
 """Related graphs score 0.45 or more, and unrelated ones about 0."""
+_FEWEST_VOTES = 100
+"""With fewer, chance would often score as much."""
 _LANDMARKS_PER_PARTITION = 64
 """The planes are fitted to a sample of this size. The prices make up for its errors."""
 _BIDS_PER_PARTITION = 200
@@ -37,7 +39,7 @@ def fit_planes(
     """
     shape = layout(task.spec)
     if task.spec.continues and not _is_same_graph(task, counts.changes, agreement):
-        afresh = task.spec.model_copy(update={"continuation": "none"})
+        afresh = task.spec.model_copy(update={"continuation": "space"})
         return Replan(afresh, "last night's vectors do not suit this graph")
     # Landmarks are in the order of a hash, so the first ones of each piece are a fair sample.
     sampled = nodes.lengths.clip(max=_LANDMARKS_PER_PARTITION * shape.partitions // shape.pieces + 1)
@@ -50,11 +52,16 @@ def fit_planes(
 
 
 def _is_same_graph(task: Task, changes: Changes, agreement: Agreement) -> bool:
-    """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors."""
-    return (
-        changes.show_the_same_graph(last_run(task))
-        or agreement.score / layout(task.spec).pieces > _LEAST_AGREEMENT
-    )
+    """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors.
+
+    Where the landmarks are too few or too new to tell, it is enough that most nodes keep their vectors.
+    """
+    last = last_run(task)
+    if changes.show_the_same_graph(last):
+        return True
+    if agreement.votes < _FEWEST_VOTES:
+        return 2 * changes.carried_over > sum(kind.nodes for kind in last.types)
+    return agreement.lead > _LEAST_AGREEMENT * agreement.votes
 
 
 class Ballot(Outputs):

@@ -132,7 +132,8 @@ def _diffuse(task: Task, turn: int, piece: Piece, table: I8) -> Round | Refused:
 class Agreement(Facts):
     """How well last night's vectors suit tonight's links: see `diffusion.agreement`."""
 
-    score: float
+    votes: int
+    lead: int
 
 
 class Newcomers(Columns):
@@ -179,12 +180,12 @@ def start_piece(
         table = fixed_point.table_of(unit(quantization.decode(before.codes)))
         is_new = diffusion.newcomers(arcs, table, before.changed[: arcs.nodes] > 0)
         written = _write_round(task, piece, diffusion.place_newcomers(arcs, table, nodes, is_new, seed))
-        agreement = diffusion.agreement(arcs, table, nodes)
+        votes = diffusion.agreement(arcs, table, nodes)
     else:
         table = fixed_point.table_of(unit(random_vectors(seed, handles.numbers(nodes))))
         written = _diffuse(task, 1, piece, table)
         is_new = np.ones(arcs.nodes, np.bool_)
-        agreement = 0.0
+        votes = np.empty(0, np.float32)
     if isinstance(written, Refused):
         return written
     return Started(
@@ -193,7 +194,7 @@ def start_piece(
         newcomers=Newcomers(is_new),
         piece=piece,
         nodes=Lookup.write(task, own),
-        agreement=Agreement(score=agreement),
+        agreement=Agreement(votes=np.count_nonzero(votes), lead=int(votes.sum())),
     )
 
 

@@ -72,7 +72,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
         by_tail = ArcsByTail(
             arcs.bounds, arcs.heads, arcs.kinds, arcs.logarithms, arcs.times, arcs.repeats, first
         )
-        found, sampled = summarize(by_tail, hashes, names, task.spec.settings, stock.reserve, highest)
+        found, sampled = summarize(by_tail, hashes, names, stock.reserve, highest)
         summed_up.append(Summaries.concatenated([found]))  # The copy has no spare room.
         fingerprints.append(sampled.copy())
 

@@ -97,7 +97,7 @@ def parse(task: Task) -> Parsed:
     labels = SplitLabels(**dict(facts), sampled_times=sampled_times.tolist())
     shares = Shares.of(task.spec, {name: each.count for name, each in facts.relations.items() if each.count})
     summaries, fingerprints = summarize(
-        _as_arcs(edges, len(hashes)), hashes, names, task.spec.settings, reserve, shares.limits(names)
+        _as_arcs(edges, len(hashes)), hashes, names, reserve, shares.limits(names)
     )
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
     edges = replace(edges, tickets=lasting(tickets, task.spec, reserve), fingerprints=fingerprints)

@@ -24,7 +24,6 @@ from graphquilt.pipeline.common import Signed
 from graphquilt.pipeline.imprints import NEIGHBOURS, NO_NEIGHBOUR
 from graphquilt.pipeline.index.distinct import fingerprint
 from graphquilt.pipeline.index.reserve import Reserve, ticket
-from graphquilt.settings import RunSettings
 
 IS_TRAINED: Final = 1
 """The node has an edge that is not reserved."""
@@ -80,16 +79,15 @@ class Summaries(Columns):
 
 
 @cache
-def _seeds(relation: str, weights: str, factor: float) -> list[tuple[int, int]]:
-    """For its edges and its neighbours, on each side. An edge that is weighed otherwise counts as another."""
-    return [(derive(relation, weights, factor), derive(relation, side)) for side in range(2)]
+def _seeds(relation: str) -> list[tuple[int, int]]:
+    """For its edges and its neighbours, on each side."""
+    return [(signatures.seed_of(relation), derive(relation, side)) for side in range(2)]
 
 
 def summarize(
     arcs: ArcsByTail,
     key_hashes: I64,
     relations: Sequence[str],
-    settings: RunSettings,
     reserve: Reserve,
     sampled: I64,
 ) -> tuple[Summaries, I64]:
@@ -97,10 +95,7 @@ def summarize(
 
     `sampled` has each relation's highest fingerprint. Those up to it are listed too, with their relations.
     """
-    seeds = np.array(
-        [_seeds(name, settings.weights, settings.relation_weights.get(name, 1.0)) for name in relations],
-        np.int64,
-    ).reshape(-1, 2)
+    seeds = np.array([_seeds(name) for name in relations], np.int64).reshape(-1, 2)
     highest = np.full((len(relations), 2), -1)
     highest[:, 0] = sampled
     nodes = len(arcs.bounds) - 1

@@ -37,6 +37,7 @@ def embed(spec: RunSpec, graph: Partitioned, latest: Shuffle[LatestEdges] | None
         anchors=packed.anchors,
         size=packed.size,
         memory=memory,
+        flags=packed.whereabouts,
         night=night,
     )
 

@@ -93,7 +93,7 @@ def introduce(
 
 class LastNight(Outputs):
     memory: Memory
-    """Where each member starts. One that has changed has zeros, so that it follows its new edges."""
+    """Where each member starts. One that is new or wiped has zeros, and starts among its neighbours."""
     drift: DriftSample
     steady: Steady
     told: Shuffle[Steady]
@@ -105,7 +105,7 @@ def read_last_night(task: Task, before: Whereabouts) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
     codes = last_codes(task, before.tables, before.rows)
     drift = DriftSample.of(task, codes, before.types, before.returning, before.settled)
-    codes[before.changed] = 0
+    codes[before.wiped] = 0
     memory, is_as_shown = Memory.recall(task, before, codes)
     steady = Steady(is_as_shown & ~before.changed)
     bounds = before.shards.searchsorted(np.arange(layout(task.spec).shards + 1))

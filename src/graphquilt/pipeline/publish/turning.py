@@ -8,7 +8,8 @@ import numpy as np
 
 from graphquilt.dataflow import Lookup, Task, step
 from graphquilt.kernels import quantization
-from graphquilt.method import procrustes
+from graphquilt.kernels.linalg import row_dots, unit
+from graphquilt.method import procrustes, tuning
 from graphquilt.pipeline.common import Addresses, Embedding, Turn, by_number
 from graphquilt.pipeline.returning import Returning
 
@@ -22,4 +23,9 @@ def turn_back(
     is_sound = quantization.normalise(codes)  # Any other is for its owner to report.
     tonight = quantization.decode(codes[is_sound])
     last_night = quantization.decode(returning.codes[is_sound])
-    return Turn(procrustes.fit(tonight, last_night, weights=np.ones(len(tonight), np.float32)).rotation)
+    weights = np.ones(len(tonight), np.float32)
+    if task.spec.continues:  # A node that has moved says little of how the space has turned.
+        weights /= np.square(
+            1 - row_dots(unit(tonight), unit(last_night)) + np.float32(tuning.MOVE_OF_A_STILL_NODE)
+        )
+    return Turn(procrustes.fit(tonight, last_night, weights).rotation)

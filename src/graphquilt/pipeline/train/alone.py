@@ -1,7 +1,7 @@
 """The train and align stages: train one partition alone, until it passes the gate or the run is refused.
 
-A partition sees only its own subgraph. If the run continues another, its unchanged nodes start where last
-night left them.
+A partition sees only its own subgraph. If the run continues another, its nodes start where last night
+left them, unless that tells of erased edges or no longer suits their neighbours.
 """
 
 from dataclasses import replace
@@ -22,6 +22,7 @@ from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
+from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.settings import DIMENSION
 
@@ -54,6 +55,7 @@ def train(
     anchors: Anchors,
     size: PartitionSize,
     memory: Memory | None,
+    flags: Whereabouts,
     night: Night,
 ) -> Trained | Refused:
     """Train the partition, rotate it onto the frame, and save it if it passes the gate."""
@@ -69,7 +71,9 @@ def train(
         population=sample.population(graph),
         temperature=night.first_temperature,
         last_night=memory.table if memory else fixed_point.empty_table(0),
+        changed=flags.changed if memory else flags.changed[:0],
     ).alone()
+    whole = starts.without_misplaced(whole)
     if task.spec.keeps_cut:
         whole = starts.with_controls(whole)
     phase = tuning.CHANGED_ALONE if task.spec.keeps_cut else tuning.ALONE
@@ -102,9 +106,9 @@ def _make_attempt(
     seed = derive(settings.seed, attempt.name, task.index, night.number)
     # With very long training the nodes forget their starts, which may be all that ties them to the frame.
     effort = min(settings.effort, 1) if attempt.recut else settings.effort
-    phase = phase._replace(epochs=round(phase.epochs * effort * attempt.effort))
+    phase = phase._replace(epochs=max(round(phase.epochs * effort * attempt.effort), int(effort > 0)))
     if attempt.effort > 1:  # The settled nodes may be what is wrong.
-        whole = replace(whole, waiting=None)
+        whole = replace(whole, waiting=None).without_vectors(whole.changed)
     subgraphs = [whole]
     if attempt.recut:
         subgraphs = whole.halves(starts.from_frame(whole, seed, anchors_fixed=True).model, seed)

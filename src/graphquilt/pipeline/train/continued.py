@@ -112,10 +112,13 @@ class _Round:
         strains = np.zeros(arcs.nodes, np.float32)
         strains[rows] = self._strains_of(rows)
         self.awake |= (strains > tuning.STRAIN_OF_FULL_SPEED) & (self._graph.lengths > 0)
+        is_misplaced = strains > tuning.STRAIN_OF_A_MISPLACED_NODE
         if self._turn > 1:
             # A new market gains a step by it. A node with few edges would swap places with its neighbours.
-            return np.where(flags.changed, self._graph.lengths > stitching.FEW, self._bystanders)
-        return flags.changed | flags.forgetting | (strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
+            return np.where(
+                flags.changed & is_misplaced, self._graph.lengths > stitching.FEW, self._bystanders
+            )
+        return flags.forgetting | is_misplaced
 
     def _wake_last(self) -> Mask:
         self._halo.gather()
