@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from graphquilt.method.bias import TEMPERATURES, Ranking, choose, usual_temperature
+from graphquilt.method.bias import STRENGTHS, TEMPERATURES, Ranking, bounded, choose, usual_temperature
 from graphquilt.method.recency import POPULARITY_SCALE
 
 
@@ -36,7 +36,7 @@ def test_the_bias_starts_cold_only_where_many_edges_show_that_targets_crowd_clos
     trained_at, top_cosine, edges, expected
 ):
     cosines = np.linspace(0.6 * top_cosine, top_cosine, edges, dtype=np.float32)
-    assert usual_temperature(trained_at, cosines, 300_000_000) == expected
+    assert usual_temperature(trained_at, cosines) == expected
 
 
 @pytest.mark.parametrize("edges", [10**9, 10**10, 4 * 10**10])
@@ -44,8 +44,9 @@ def test_the_bias_starts_cold_only_where_many_edges_show_that_targets_crowd_clos
 def test_best_sellers_from_afar_do_not_fill_a_list_in_a_huge_graph(edges, held_out):
     """The figures are those of a lake of 10 B rows: the 20th best seller has 3e-5 of all edges."""
     cosines = np.linspace(0.1, 0.9, held_out, dtype=np.float32)
-    ranking = Ranking(temperature=usual_temperature(0.13, cosines, edges)).following_time([], 7)
     degrees = np.array([100, 3e-5 * edges]).astype(np.int64)
+    strength = STRENGTHS[bounded(usual_temperature(0.13, cosines), degrees, edges)]
+    ranking = Ranking.of(strength, {}, {None: edges}).following_time([], 7)
     near, famous = ranking.biases(
         None, popularity=degrees * POPULARITY_SCALE, degrees=degrees, base_bias=np.zeros(2, np.float32)
     )

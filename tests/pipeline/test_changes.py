@@ -22,19 +22,19 @@ SOURCES, TARGETS = communities(NODES, degree=10)
 
 
 class Nights:
-    def __init__(self, folder):
-        self.folder, self.count = folder, 0
+    def __init__(self, folder, nodes_per_landmark):
+        self.folder, self.nodes_per_landmark, self.count = folder, nodes_per_landmark, 0
 
     def embed(self, edges, last=None, more=(), **settings):
         self.count += 1
         graph = write_graph(self.folder / f"graph-{self.count}", edges, *more)
-        settings = {"partitions": 3} | settings
+        settings = {"partitions": 3, "nodes_per_landmark": self.nodes_per_landmark} | settings
         return run(*prepare(graph, self.folder / "blobs", last and last.manifest, **settings))
 
 
 @pytest.fixture(scope="module")
-def nights(tmp_path_factory):
-    return Nights(tmp_path_factory.mktemp("changes"))
+def nights(tmp_path_factory, nodes_per_landmark):
+    return Nights(tmp_path_factory.mktemp("changes"), nodes_per_landmark)
 
 
 @pytest.fixture(scope="module")
@@ -178,8 +178,8 @@ def test_a_partition_of_a_few_hundred_nodes_still_holds_out_anchors_for_the_gate
 
 
 @pytest.mark.parametrize("shape", SHAPES)
-def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape):
-    nights, edges = Nights(tmp_path), edge_table(*SHAPES[shape](2000))
+def test_no_awkward_shape_is_refused_on_a_continued_night(tmp_path, shape, nodes_per_landmark):
+    nights, edges = Nights(tmp_path, nodes_per_landmark), edge_table(*SHAPES[shape](2000))
     tonight = nights.embed(edges, nights.embed(edges))
     assert tonight.refusal is None
 
@@ -274,3 +274,17 @@ def test_after_a_night_without_checksums_every_node_is_trained_in_the_same_space
     assert tonight.spec.continuation == "full"
     assert tonight.summary["drift"] < 0.1
     assert nights.embed(edge_table(SOURCES, TARGETS), tonight).spec.continues
+
+
+@pytest.mark.parametrize("hubs", [1, 3])
+def test_a_hub_that_gains_a_crowd_of_guests_overnight_is_not_refused(nights, hubs):
+    """Some partitions then have nothing but guests."""
+    random, guests = np.random.default_rng(632), np.arange(25_000)
+    shoppers = random.integers(1333, size=20_000)
+    aisles = np.where(random.random(20_000) < 0.9, shoppers % 5, random.integers(5, size=20_000))
+    kinds = {"src_type": "shopper", "dst_type": "product"}
+    market = edge_table(shoppers, (random.random(20_000) ** 2 * 53).astype(int) * 5 + aisles, **kinds)
+    crowd = edge_table(10**6 + guests, 3 + guests % hubs, **kinds)
+    tonight = nights.embed(market, nights.embed(market, partitions=32), [crowd], partitions=32)
+    assert tonight.refusal is None
+    assert max(map(len, tonight.facts("train", "errors"))) == 1

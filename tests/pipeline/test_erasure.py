@@ -1,5 +1,7 @@
 """After the next run, a person's vector says nothing of their erased edges, and no hash of those is kept."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -24,12 +26,17 @@ def purchases(each, shift):
     return np.stack([PEOPLE.repeat(each), (SECRETS.repeat(each) + shift) % COMMUNITIES * 100 + items])
 
 
-def night(folder, name, edges, *previous, secret=0, partitions=4):
+def embed(folder, name, edges, *previous, secret=0, partitions=4, **settings):
     tables = [edge_table(*np.hstack([communities(NODES), *edges])), node_table(PEOPLE)]
     if secret:
         tables.append(edge_table(*purchases(secret, 0), relation="bought"))
     graph = write_graph(folder / name, *tables, edge_table([0], [1], relation="bought"))
-    return run(*prepare(graph, folder / "blobs", *previous, partitions=partitions))
+    return run(*prepare(graph, folder / "blobs", *previous, partitions=partitions, **settings))
+
+
+@pytest.fixture
+def night(nodes_per_landmark):
+    return partial(embed, nodes_per_landmark=nodes_per_landmark)
 
 
 def leaning(done, kept):
@@ -57,7 +64,7 @@ KEPT = {
 
 
 @pytest.mark.parametrize("kept", KEPT)
-def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept):
+def test_private_neighbours_do_not_hand_the_old_vector_back(night, tmp_path, kept):
     before = night(tmp_path, "before", KEPT[kept], secret=2)
     after = night(tmp_path, "after", KEPT[kept], before.manifest)
     later = night(tmp_path, "later", KEPT[kept], after.manifest)
@@ -66,7 +73,7 @@ def test_private_neighbours_do_not_hand_the_old_vector_back(tmp_path, kept):
 
 
 @pytest.mark.parametrize("gained", [0, 3])
-def test_a_night_forgets_a_few_erased_purchases(tmp_path, gained):
+def test_a_night_forgets_a_few_erased_purchases(night, tmp_path, gained):
     """Nor does a later one learn them back from the products."""
     kept = [purchases(30, 1), purchases(gained, 1)]
     before = night(tmp_path, "before", kept[:1], secret=2)
@@ -77,14 +84,14 @@ def test_a_night_forgets_a_few_erased_purchases(tmp_path, gained):
         kept.append(purchases(1, 1))
 
 
-def test_one_who_is_cut_off_forgets_though_most_of_their_edges_and_every_relation_are_left(tmp_path):
+def test_one_who_is_cut_off_forgets_though_most_of_their_edges_and_every_relation_are_left(night, tmp_path):
     before = night(tmp_path, "before", [SESSIONS, purchases(12, 0)])
     after = night(tmp_path, "after", [SESSIONS], before.manifest)
     assert leaning(after, [SESSIONS]) < 0.1 * leaning(before, [SESSIONS])
 
 
 @pytest.mark.parametrize("private", [[SESSIONS], [ADDRESSES, CARDS, BILLS]], ids=["sessions", "cards"])
-def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(tmp_path, private):
+def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(night, tmp_path, private):
     kept = [*private, purchases(1, 1)]
     before = night(tmp_path, "before", kept, secret=12)
     by_chance = leaning(night(tmp_path, "fresh", kept), kept)
@@ -92,21 +99,21 @@ def test_private_neighbours_do_not_outweigh_the_one_purchase_that_is_left(tmp_pa
     assert leaning(after, kept) - by_chance < 0.1 * (leaning(before, kept) - by_chance)
 
 
-def test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back(tmp_path):
+def test_private_nodes_two_hops_away_do_not_hand_the_old_vector_back(night, tmp_path):
     kept = [SESSIONS, DEVICES_OF_SESSIONS]
     before = night(tmp_path, "before", kept, secret=12, partitions=1)
     after = night(tmp_path, "after", kept, before.manifest, partitions=1)
     assert leaning(after, kept) < 0.1 * leaning(before, kept)
 
 
-def test_a_small_component_that_has_lost_only_a_few_of_its_edges_stays_where_it_was(tmp_path):
+def test_a_small_component_that_has_lost_only_a_few_of_its_edges_stays_where_it_was(night, tmp_path):
     leaves = np.stack([PEOPLE.repeat(6), NODES + COUNT + np.arange(6 * COUNT)])
     before = night(tmp_path, "before", [leaves])
     after = night(tmp_path, "after", [leaves[:, leaves[1] % 6 > 0]], before.manifest)
     assert np.median((by_id(before)[0][PEOPLE] * by_id(after)[0][PEOPLE]).sum(axis=1)) > 0.7
 
 
-def test_a_night_that_only_gains_edges_does_not_draw_the_communities_together(tmp_path):
+def test_a_night_that_only_gains_edges_does_not_draw_the_communities_together(night, tmp_path):
     """The figure is .007, and would be .021 if the nodes that have gained started their last round anew."""
 
     def tightness(done):
@@ -122,7 +129,7 @@ def test_a_night_that_only_gains_edges_does_not_draw_the_communities_together(tm
     assert tightness(after) - tightness(before) < 0.014
 
 
-def test_a_night_forgets_erased_purchases_that_new_ones_hide(tmp_path):
+def test_a_night_forgets_erased_purchases_that_new_ones_hide(night, tmp_path):
     kept = [purchases(30, 1), purchases(3, 1)]
     before = night(tmp_path, "before", kept[:1], secret=2)
     after = night(tmp_path, "after", kept, before.manifest)

@@ -67,7 +67,7 @@ def test_pieces_continue_last_nights_frame_and_place_the_newcomers(spread, tmp_p
 
 def test_pieces_start_afresh_on_another_graph_with_the_same_ids(spread, tmp_path):
     shuffled = np.random.default_rng(0).permutation(NODES)[communities(NODES)]
-    assert next_night(spread, tmp_path, shuffled, "fit_planes").spec.continuation == "none"
+    assert next_night(spread, tmp_path, shuffled, "fit_planes").spec.continuation == "space"
 
 
 def test_the_piece_of_a_hub_holds_no_more_links_than_any_other(tmp_path):

@@ -7,7 +7,7 @@ import pyarrow as pa
 import pytest
 
 from graphquilt.method import tuning
-from graphquilt.method.bias import TEMPERATURE, TEMPERATURES
+from graphquilt.method.bias import STRENGTHS, TEMPERATURE, TEMPERATURES
 from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.published.directory import read_degrees
@@ -205,10 +205,18 @@ def test_each_relation_is_given_the_temperature_that_suits_it(tmp_path):
 @pytest.mark.parametrize(("best", "is_followed"), [(0.03, False), (0.17, True)])
 def test_the_sample_may_warm_the_bias_but_never_cool_it(tmp_path, monkeypatch, best, is_followed):
     """Where sources copy one another, the sample is sure of a cold bias that fails on truly new edges."""
-    ranks = np.where(np.append(TEMPERATURES, 0) == best, 0, 30)
+    ranks = np.where(np.array([*(each.temperature for each in STRENGTHS), 0]) == best, 0, 30)
     monkeypatch.setattr("graphquilt.pipeline.publish.rivals.count_better", lambda **_: ranks)
     done = embed(tmp_path, table(noise(edges=6000)), partitions=2, holdout_share=0.1)
     assert (holdout(done).temperatures["chose"] == best) == is_followed
+
+
+def test_a_bias_that_loses_to_plain_cosines_is_weakened_only_until_it_does_not(tmp_path, monkeypatch):
+    ranks = np.array([*(30 * (each.temperature > 0.05 or each.lifts) for each in STRENGTHS), 0])
+    monkeypatch.setattr("graphquilt.pipeline.publish.rivals.count_better", lambda **_: ranks)
+    done = embed(tmp_path, table(noise(edges=6000)), partitions=2, holdout_share=0.1)
+    ranking = done.published().manifest.ranking
+    assert (ranking.temperature_of("chose"), ranking.edges_by_relation, ranking.edges) == (0.045, {}, 0)
 
 
 def test_a_cold_bias_is_given_up_where_its_best_sellers_do_harm(tmp_path, monkeypatch):

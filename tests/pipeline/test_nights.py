@@ -107,7 +107,9 @@ def test_a_run_continues_one_that_was_divided_otherwise(folder, first, change):
 def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(folder, first):
     after, fresh = embed(folder, first, graph_seed=1)[0], embed(folder, graph_seed=1)[0]
     assert (first.rows_of(after.nodes) >= 0).mean() > 0.9
-    assert after.digest == fresh.digest
+    turned, plain = after.vectors[::20], fresh.vectors[::20]
+    assert np.abs(turned @ turned.T - plain @ plain.T).max() < 0.02  # A turn rounds them anew.
+    assert after.status["drift"] > 0.5
 
 
 def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):

@@ -6,8 +6,12 @@ import numpy as np
 import pytest
 
 from graphquilt.inputs.snapshot import take_snapshot
-from graphquilt.kernels import quantization
-from graphquilt.method import stitching, training
+from graphquilt.kernels import fixed_point, quantization
+from graphquilt.method import handles, stitching, training
+from graphquilt.method.arcs import Arcs
+from graphquilt.method.model import Model
+from graphquilt.method.trust import USUAL
+from graphquilt.pipeline.common import Graph
 from graphquilt.pipeline.train import stitch
 from graphquilt.settings import InputSettings
 from support.damages import SPOILS
@@ -167,3 +171,13 @@ def test_what_was_not_measured_is_not_reported_as_no_error(tmp_path, edges):
     done = embed(tmp_path, edge_table(*edges), partitions=4)
     assert all(errors[-1] is None or errors[-1] > 0 for errors in done.facts("train", "errors"))
     assert done.published().manifest.statistics["worst_published_error"] is None
+
+
+def test_a_node_that_smoothing_draws_to_its_reliable_neighbour_is_not_wrecked():
+    """It lies at neither of its two, which are unlike. Among billions of nodes, some do."""
+    nodes = handles.make(np.arange(3), np.zeros(3, np.int32), np.array([2, 1, 64]))
+    arcs = Arcs.of(np.zeros(2, np.int32), np.array([1, 2], np.int32), np.ones(2, np.float32), 1)
+    graph = Graph(lengths=arcs.counts(), heads=arcs.heads, weights=arcs.weights, handles=nodes)
+    model = Model.on(fixed_point.table_of(np.eye(3, 128, dtype=np.float32)), movable=1)
+    codes = stitching.smoothed(model, nodes, arcs, 2 * USUAL)
+    assert stitch._count_wrecked(model.table[:1], model, codes, graph, np.zeros(1, np.int32)) == 0

@@ -75,15 +75,16 @@ class Sentinels(NamedTuple):
         return unit(fixed_point.as_floats(fixed_point.from_coarse(theirs)))
 
 
-def wrecked(before: I8, after: I8, model: Model, nodes: I64, arcs: Arcs, among: I32) -> I32:
+def wrecked(before: I8, after: I8, model: Model, pulls: F32, arcs: Arcs, among: I32) -> I32:
     """Those of these rows that are now near neither their own vectors nor their neighbours in the model.
 
-    A sound node stays, or moves towards its neighbours. A random vector is so near to either once in 10^9.
+    A sound node stays, or moves towards its neighbours, each of which `pulls` it by so much.
+    A random vector is so near to either once in 10^9.
     Nodes that were wrecked alike are near one another. So all but a few must have followed one that stayed.
     """
 
     def far_from_neighbours(rows: I32, ignored: I32) -> I32:
-        theirs = arcs.of_nodes(rows).normalised(handles.damping(nodes))
+        theirs = arcs.of_nodes(rows).normalised(pulls)
         around = unit(theirs.where(~np.isin(theirs.heads, ignored)).sums(model.table))
         return rows[~(row_dots(unit(fixed_point.as_floats(after[rows])), around) > tuning.NEAR_ENOUGH)]
 

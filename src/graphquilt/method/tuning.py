@@ -145,7 +145,7 @@ and one with very many an unspecific one."""
 NODES_TO_TURN_BACK_BY = 65_536
 """At most so many fit the last rotation of a continued night. Its error is then a thousandth of the drift."""
 MOVE_OF_A_STILL_NODE = 0.05
-"""In that fit a node weighs 1 / (this + 1 - its cosine with last night)^2, so those that stood still decide."""
+"""In that fit a node weighs 1 / (this + 1 - its cosine with last night)^2, so the still ones decide."""
 LEAST_FIT_OF_A_NODE_THAT_DOES_NOT_SWAP = 0.6
 """Its cosine with the mean of its neighbours before the third round. With less, it meets them halfway."""
 
@@ -170,7 +170,7 @@ STRAIN_THAT_WAKES = 0.075
 STRAIN_OF_FULL_SPEED = 0.15
 """A bystander is woken only at this too, since the new starts of its neighbours strain it with noise."""
 STRAIN_OF_A_MISPLACED_NODE = 0.4
-"""With more, a node starts among its neighbours, as a changed one does."""
+"""With more, a node starts among its neighbours, and a changed one does so at `STRAIN_THAT_WAKES`."""
 WEIGHTS_BETWEEN_CHANGED_NODES = (2, 1.3)
 """In the early rounds and in the last. With 1, only half as many taken-over accounts are found."""
 LEAST_COSINE_OF_A_SHOWN_ROW = 0.97
@@ -289,9 +289,13 @@ TRUST_IN_RECENT = 1.15
 """Recent popularity says more than a degree does. Two real logs did best with so many times the weight."""
 SHARE_OF_ROOM = 1 / 3
 """The bias starts no warmer than this share of 1 - the cosine that a quarter of the held-out edges reach."""
-WARMEST_BY_EDGES = ((400_000_000, 0.06), (3_000_000_000, 0.03))
-"""In a graph with more edges than each of these, the bias starts no warmer. Best sellers' degrees grow with
-the graph and cosines cannot, so they would fill every list: see journal/best-sellers-in-a-huge-graph.md."""
+LENGTH_OF_A_LIST = 20
+"""Recall is measured on so many places."""
+MOST_LEAD_OF_FAME = 0.42
+"""The most cosine by which the bias may start by favouring that many best sellers over the usual target. With
+more, they would fill every list from afar: see journal/a-bias-bounded-by-degrees.md."""
+STANDARD_ERRORS_OF_NO_BIAS = 2.0
+"""If plain cosines lead the fitted bias by this much, the fit takes the next weaker one."""
 FEWEST_TO_FIT = 50
 """With fewer held-out edges, that cosine is too uncertain, and a lift that did harm might go unnoticed."""
 LIFT = 133

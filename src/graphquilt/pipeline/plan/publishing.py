@@ -68,6 +68,7 @@ def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedd
         edges=chosen.edges,
         ends=joined(described.ends),
         totals=joined(described.totals),
+        spread=joined(described.spread),
         earlier=joined(aside.latest_before),
         last_night=joined(graph.recalled.for_forecast),
         addresses=addresses,

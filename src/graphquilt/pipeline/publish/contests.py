@@ -24,6 +24,7 @@ from graphquilt.pipeline.index.labels import MOST_TYPES, Labels
 from graphquilt.pipeline.publish.edges import DatedEdges, Known, Ties
 from graphquilt.pipeline.publish.folding import AddressedTies
 from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.spread import Spread
 
 
 class Contest(NamedTuple):
@@ -147,6 +148,7 @@ class Described(Outputs):
     ends: Ends
     totals: Totals
     entrants: Entrants
+    spread: Spread
     popularity: Popularity
     ties: AddressedTies
     members: Members
@@ -174,7 +176,12 @@ def describe_ends(
     if len(edges.sources):
         found = _describe(task, edges, record, known.rows, labels)
     return Described(
-        *found, record.popularity(), AddressedTies.of(ties.rows, addresses), members.rows, keys.rows
+        *found,
+        Spread.of(members.rows.types, members.rows.degrees),
+        record.popularity(),
+        AddressedTies.of(ties.rows, addresses),
+        members.rows,
+        keys.rows,
     )
 
 

@@ -6,7 +6,7 @@ half-life. It sees popularity and queries as they were before them. A continued 
 of a test edge's basket, so there a query starts from last night's vector.
 
 The half-life is chosen by popularity alone, before any target is ranked. So both exams are sat at once, each
-at every temperature that the fit may choose. No cosine changes when the whole space is turned, so they use
+at every strength that the fit may choose. No cosine changes when the whole space is turned, so they use
 the vectors as they were before that.
 """
 
@@ -23,9 +23,10 @@ from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import tuning
 from graphquilt.method.bias import (
-    TEMPERATURES,
+    STRENGTHS,
     Ranking,
     biases_by_ranking,
+    bounded,
     choose,
     likelihoods,
     usual_temperature,
@@ -36,6 +37,7 @@ from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.publish.contests import Contest, Ends, Standing, Totals, by_contest
+from graphquilt.pipeline.publish.spread import Spread
 from graphquilt.pipeline.returning import Returning
 from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
@@ -111,66 +113,70 @@ class Exams(Frozen):
     relations: list[str]
     random: list[Ranking]
     newest: list[Ranking]
-    """An exam has a column for each temperature, and a last one that ranks by popularity alone."""
+    """An exam has a column for each of the `STRENGTHS`, and a last one that ranks by popularity alone."""
     half_life_days: float
-    usual: Ranking
-    """It has the temperatures that stand unless the random sample shows a better one."""
+    overall: int
+    usual: list[int]
+    """The columns that stand unless the random sample shows better ones: for all relations, and for each."""
 
     @classmethod
     def of(
-        cls, labels: Labels, edges: TestEdges, cosines: F32, trained_at: float, half_life_days: float
+        cls,
+        labels: Labels,
+        edges: TestEdges,
+        cosines: F32,
+        spread: Spread,
+        trained_at: float,
+        half_life_days: float,
     ) -> Self:
         fitting = ~edges.is_newest & fits(edges.tickets)
         # Best sellers are lifted only where the fit has enough edges to see whether that does harm.
         names = labels.relations_with_edges
         enough = np.flatnonzero(np.bincount(edges.relations[fitting]) >= tuning.FEWEST_TO_FIT)
-        sizes = {names[code]: labels.relations[names[code]].count for code in enough}
-        total = sum(each.count for each in labels.relations.values())
-        ranking = partial(Ranking, edges=total if sizes else 0, edges_by_relation=sizes)
-        usual = ranking(
-            temperature=usual_temperature(trained_at, cosines[fitting], total),
-            temperature_by_relation={
-                names[code]: usual_temperature(
-                    trained_at, cosines[fitting & (edges.relations == code)], total
-                )
-                for code in np.unique(edges.relations[~edges.is_newest])
-            },
-        )
-        tested = usual.temperature_by_relation
-        fitted = (
-            ranking(temperature=each, temperature_by_relation=dict.fromkeys(tested, each))
-            for each in TEMPERATURES
-        )
+        sizes: dict[str | None, int] = {names[code]: labels.relations[names[code]].count for code in enough}
+        sizes[None] = sum(each.count for each in labels.relations.values()) * bool(sizes)
+        tested = np.unique(edges.relations[~edges.is_newest]).tolist()
+
+        def usual(code: int | None) -> int:
+            its = fitting & (edges.relations == code) if code in tested else fitting
+            size = sizes.get(None if code is None else names[code], 0)
+            return bounded(
+                usual_temperature(trained_at, cosines[its]), spread.usual_and_famous(code, labels), size
+            )
+
+        rankings = [Ranking.of(each, {names[code]: each for code in tested}, sizes) for each in STRENGTHS]
         return cls(
             relations=names,
-            random=[ranking(temperature=each) for each in TEMPERATURES],
-            newest=[each.following_time(labels.dated_relations, half_life_days) for each in fitted],
+            random=rankings,
+            newest=[each.following_time(labels.dated_relations, half_life_days) for each in rankings],
             half_life_days=half_life_days,
-            usual=usual,
+            overall=usual(None),
+            usual=[usual(code) for code in range(len(names))],
         )
 
-    def coldest(self, relation: int) -> int:
-        """The first column that the fit may choose for the relation's edges."""
-        return TEMPERATURES.index(
-            min(self.usual.temperature, self.usual.temperature_of(self.relations[relation]))
-        )
+    def ranking(self, overall: int, columns: dict[str, int]) -> Ranking:
+        """With these columns for all relations together, and for some of them."""
+        lifted = self.random[-1]
+        strengths = {name: STRENGTHS[column] for name, column in columns.items()}
+        sizes: dict[str | None, int] = {None: lifted.edges}
+        sizes.update(lifted.edges_by_relation.items())
+        return Ranking.of(STRENGTHS[overall], strengths, sizes)
 
     def biases(self, contest: Contest, nodes: I64, standing: Standing, base_bias: F32, half_life: int) -> F32:
-        """A row for each of the nodes with these numbers. A column that cannot be chosen has zeros."""
-        biases = np.zeros((len(nodes), len(TEMPERATURES) + 1), np.float32)
+        """A row for each of the nodes with these numbers."""
+        biases = np.empty((len(nodes), len(STRENGTHS) + 1), np.float32)
         relation, is_newest, _ = contest
-        first = self.coldest(relation)
         recent = usual = POPULARITY_SCALE * standing.degrees
         if is_newest:
             recent, usual = standing.popularity[:, [half_life, HALF_LIVES.index(tuning.HALF_LIFE_DAYS)]].T
         columns = biases_by_ranking(
-            (self.newest if is_newest else self.random)[first:],
+            self.newest if is_newest else self.random,
             self.relations[relation],
             popularity=recent,
             degrees=standing.degrees,
             base_bias=base_bias,
         )
-        biases[:, first:-1] = np.transpose(columns)
+        biases[:, :-1] = np.transpose(columns)
         # Many nodes are equally popular, so a random fraction breaks their ties.
         fractions = hashes(derive("ties"), nodes) / 2**63
         biases[:, -1] = usual + fractions
@@ -185,8 +191,8 @@ class Questions(Edges):
     half_lives: I32
     """The position of the one by which each is ranked."""
     queries: Codes8
-    scores: Annotated[F32, Width(len(TEMPERATURES) + 1)]
-    """The target's, which a rival must beat. It is infinite in a column that cannot be chosen."""
+    scores: Annotated[F32, Width(len(STRENGTHS) + 1)]
+    """The target's, which a rival must beat."""
 
 
 class Traits(Columns):
@@ -214,6 +220,7 @@ def pose_questions(
     edges: TestEdges,
     ends: Ends,
     totals: Totals,
+    spread: Spread,
     earlier: LatestEdges,
     last_night: Returning,
     addresses: Lookup[Addresses],
@@ -245,14 +252,15 @@ def pose_questions(
     is_new = edges.is_newest.copy()
     is_new[totals.repeated] = False
     half_lives, half_life = _half_lives(edges, is_new, targets, totals, night)
-    exams = Exams.of(labels, edges, cosines, agreed_temperature(night, proposals), HALF_LIVES[half_life])
-    scores = np.empty((count, len(TEMPERATURES) + 1), np.float32)
+    exams = Exams.of(
+        labels, edges, cosines, spread, agreed_temperature(night, proposals), HALF_LIVES[half_life]
+    )
+    scores = np.empty((count, len(STRENGTHS) + 1), np.float32)
     for contest, its in by_contest(edges.relations, edges.is_newest, targets.types):
         for column in np.unique(half_lives[its]).tolist():
             some = its & (half_lives == column)
             base_bias = found.base_bias[target_rows[some]]
             scores[some] = exams.biases(contest, edges.targets[some], targets.where(some), base_bias, column)
-        scores[its, : exams.coldest(contest.relation)] = np.inf
     scores[:, :-1] += cosines[:, None]
     scores[edges.is_newest & ~is_new] = np.inf
     return Posed(

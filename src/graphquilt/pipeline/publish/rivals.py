@@ -9,13 +9,14 @@ from graphquilt.dataflow import Lookup, Outputs, Task, step
 from graphquilt.kernels.columns import I64, U8, Columns
 from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.ranking import Exclusions, count_better
-from graphquilt.method.bias import TEMPERATURES
+from graphquilt.method import tuning
+from graphquilt.method.bias import STRENGTHS
 from graphquilt.pipeline.common import Embedding
 from graphquilt.pipeline.publish.contests import Entrants, by_contest
 from graphquilt.pipeline.publish.exams import Exams, Questions
 from graphquilt.pipeline.publish.folding import AddressedTies, Placed
 
-TOP = 20
+TOP = tuning.LENGTH_OF_A_LIST
 DEEPEST = 2 * TOP
 """Counting stops here. The fit gives credit down to this rank, which is steadier than a hit or a miss."""
 
@@ -32,7 +33,7 @@ class Rivals(Columns):
 
     def added_up(self, questions: int) -> I64:
         """Those of all partitions, as a row for each question with the columns of an exam."""
-        rankings = len(TEMPERATURES)
+        rankings = len(STRENGTHS)
         better = np.bincount(self.places, self.better, questions * rankings).reshape(questions, rankings)
         more_popular = self.more_popular.reshape(-1, max(questions, 1)).sum(axis=0)[:questions]
         return np.column_stack([better, more_popular]).astype(np.int64)

@@ -5,13 +5,14 @@ No test edge is scored by a ranking that it helped to choose.
 
 import math
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 
 from graphquilt.dataflow import Outputs, Task, step
 from graphquilt.kernels.columns import F64, I32, I64, Mask
-from graphquilt.method import recency
-from graphquilt.method.bias import TEMPERATURES, Ranking
+from graphquilt.method import recency, tuning
+from graphquilt.method.bias import STRENGTHS, Ranking
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
 from graphquilt.pipeline.index.holdout import TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
@@ -31,6 +32,20 @@ class _Answers:
         self.credits: F64 = (1 - self.better[:, :-1] / DEEPEST).clip(min=0)
         self.tickets = edges.tickets
         self.voters = Voters.of(edges, traits.target_types)
+
+    def fit(self, some: Mask, usual: int) -> int:
+        """The column for these edges. It is weakened only until it no longer loses to plain cosines.
+
+        Sources that copy one another give a held-out edge away to the cosine, and the sample then wants less
+        of the bias than truly new edges would.
+        """
+        best = partial(self.voters.best_column, some=some)
+        column = best(self.credits, usual=usual, first=usual)
+        while column and best(
+            self.credits[:, [column, 0]], usual=0, errors=tuning.STANDARD_ERRORS_OF_NO_BIAS
+        ):
+            column -= 1
+        return column
 
     def hits(self, columns: I64) -> Mask:
         """Each question is judged by its own column."""
@@ -77,27 +92,24 @@ def score(
     size: SampleSize,
     labels: Labels,
 ) -> Scored:
-    """Fit a temperature for each relation, and one for all together. Then score the relations' own."""
+    """Fit a strength for each relation, and one for all together. Then score the relations' own."""
     answers = _Answers(edges, traits, rivals)
     fitting = ~edges.is_newest & fits(edges.tickets)
     scored = ~edges.is_newest & ~fitting
 
-    def fit(some: Mask, relation: str | None) -> int:
-        # The sample may only make the bias warmer. Sources that copy one another give a held-out edge away to
-        # the cosine, and the sample then wants less of the bias than truly new edges would.
-        usual = TEMPERATURES.index(exams.usual.temperature_of(relation))
-        return answers.voters.best_column(answers.credits, some, usual=usual, first=usual)
-
     names = labels.relations_with_edges
-    overall = fit(fitting, None)
+    overall = answers.fit(fitting, exams.overall)
     columns = np.full_like(edges.tickets, overall)
-    temperatures = {}
+    fitted = {}
     for code in np.unique(edges.relations[~edges.is_newest]):
         its = edges.relations == code
-        column = fit(fitting & its, names[code])
-        columns[its] = column
-        temperatures[names[code]] = TEMPERATURES[column]
-    ranking = exams.random[overall].model_copy(update={"temperature_by_relation": temperatures})
+        columns[its] = fitted[names[code]] = answers.fit(fitting & its, exams.usual[code])
+    temperatures = {name: STRENGTHS[column].temperature for name, column in fitted.items()}
+    # A relation without test edges goes with the others, unless its best sellers would then fill its lists.
+    weaker = {
+        name: own for name, own in zip(names, exams.usual, strict=True) if own < min(exams.overall, overall)
+    }
+    ranking = exams.ranking(overall, weaker | fitted)
 
     newest = None
     if task.spec.snapshot.has_times:

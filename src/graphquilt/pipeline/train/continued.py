@@ -112,7 +112,8 @@ class _Round:
         strains = np.zeros(arcs.nodes, np.float32)
         strains[rows] = self._strains_of(rows)
         self.awake |= (strains > tuning.STRAIN_OF_FULL_SPEED) & (self._graph.lengths > 0)
-        is_misplaced = strains > tuning.STRAIN_OF_A_MISPLACED_NODE
+        bearable = np.where(flags.changed, tuning.STRAIN_THAT_WAKES, tuning.STRAIN_OF_A_MISPLACED_NODE)
+        is_misplaced = strains > bearable
         if self._turn > 1:
             # A new market gains a step by it. A node with few edges would swap places with its neighbours.
             return np.where(

@@ -13,7 +13,7 @@ from graphquilt.dataflow import Kept, Lookup, Outputs, Refused, Shuffle, Task, s
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import F32, I8, I32, U8, Mask
 from graphquilt.kernels.randomness import derive
-from graphquilt.method import gate, stitching, strain, training, tuning
+from graphquilt.method import gate, handles, stitching, strain, training, tuning
 from graphquilt.method.bias import base_bias
 from graphquilt.method.model import Model, Objective
 from graphquilt.method.sentinels import Sentinels, wrecked
@@ -228,5 +228,7 @@ def _train_until_passed(
 def _count_wrecked(before: I8, model: Model, codes: U8, graph: Graph, judged: I32) -> int:
     """By the training or by what follows it. Smoothing would hide part of what training did."""
     trained = model.table[: len(before)]
-    stages = (before, trained), (trained, fixed_point.from_codes(codes))
-    return len(np.union1d(*(wrecked(*stage, model, graph.handles, graph.arcs, judged) for stage in stages)))
+    published, arcs = fixed_point.from_codes(codes), graph.arcs
+    by_training = wrecked(before, trained, model, handles.damping(graph.handles), arcs, judged)
+    by_smoothing = wrecked(trained, published, model, stitching.reliability(graph.handles), arcs, judged)
+    return len(np.union1d(by_training, by_smoothing))

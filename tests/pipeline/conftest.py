@@ -1,0 +1,7 @@
+import pytest
+
+
+@pytest.fixture(scope="module", params=[None, 200], ids=["many landmarks", "few landmarks"])
+def nodes_per_landmark(request):
+    """A small graph has so many landmarks that they alone would hold its space. A large one has few."""
+    return request.param
