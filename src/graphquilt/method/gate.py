@@ -19,13 +19,14 @@ from numpy.typing import NDArray
 
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Mask
-from graphquilt.kernels.grouping import distinct, group
+from graphquilt.kernels.grouping import group
 from graphquilt.kernels.linalg import cross_products, multiply, row_dots, unit
 from graphquilt.method import handles, procrustes, tuning
 from graphquilt.method.arcs import MOST_ARCS, Arcs, count_arcs_in
 from graphquilt.method.landmarks import linked, seals_of
 from graphquilt.method.model import Model
 from graphquilt.method.sentinels import Sentinels
+from graphquilt.method.stitching import FEW
 from graphquilt.method.subgraph import Subgraph
 from graphquilt.settings import DIMENSION, USUAL_ALIGNMENT_LIMIT
 
@@ -219,11 +220,9 @@ def _turning_error(
 
     Each keeps a trace of its own start, so this has its evidence however few or vague the anchors are. If the
     nodes have turned, the rotation must bring them back. If they have not, the anchors must not have either.
-    Nodes with the same neighbours, such as the leaves of a hub, move as one and so are one witness.
     """
-    ordinary = np.flatnonzero(~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs)
-    firsts, _ = distinct(started.around[ordinary].view(np.int64).sum(axis=1))
-    is_ordinary = np.bincount(ordinary[firsts], minlength=len(started.rows)) > 0
+    is_ordinary = ~subgraph.mask(subgraph.anchors.rows)[started.rows] & started.has_arcs
+    is_ordinary &= ~_follow_a_free_hub(subgraph, started.rows)
     # A node that the frame did not reach has started at random. It may keep a trace of that, but need not.
     is_reached = is_ordinary & (row_dots(started.own, started.around) > tuning.MARGIN_AFTER_TRAINING)
 
@@ -237,6 +236,18 @@ def _turning_error(
     if fitted.rank < tuning.LEAST_COVERAGE * DIMENSION:
         return error
     return error_of(multiply(vectors, fitted.rotation))
+
+
+def _follow_a_free_hub(subgraph: Subgraph, rows: I32) -> Mask:
+    """Which are leaves, or nearly, of a hub that has no place in the frame or from last night.
+
+    Such a crowd wanders as one, however many it has, and so cannot tell whether the partition has turned.
+    """
+    is_free = ~subgraph.mask(subgraph.anchors.informed_rows)
+    is_free[: len(subgraph.last_night)] &= ~fixed_point.has_vector(subgraph.last_night)
+    is_free &= count_arcs_in(subgraph.arcs.heads, len(is_free)) >= tuning.SMALLEST_CROWD
+    theirs = subgraph.arcs.of_nodes(rows)
+    return (theirs.counts() <= FEW) & (theirs.where(is_free[theirs.heads]).counts() > 0)
 
 
 def _have_anchors_strayed(subgraph: Subgraph, model: Model, started: Sentinels) -> bool:

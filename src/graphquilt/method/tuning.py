@@ -260,7 +260,7 @@ DEGREE_OF_FULL_MARGIN = 12
 CROWD_OF_A_PARTITION = 1 / 8
 """An arc is no fair probe if either end is tied to this share of a partition."""
 SMALLEST_CROWD = 64
-"""Nor is an anchor with that share held out, unless it has fewer arcs than this, as in a tiny partition."""
+"""So many leaves can carry their hub away from its start."""
 NEAR_ENOUGH = 0.5
 """A tail with this cosine to its head has not missed. In a tight group any other node may be just as near."""
 LEAST_ROOM_OF_CHANCE = 0.25

@@ -91,7 +91,7 @@ class Changes(Frozen):
     agreeing_lanes: int
     """In the signatures of those that had edges."""
     carried_over: int = 0
-    """Those that keep last night's vectors as their starts."""
+    """Those that keep last night's vectors, and some of its rows."""
 
     @property
     def are_few(self) -> bool:
@@ -102,6 +102,12 @@ class Changes(Frozen):
         """Whether most of last night's graph is still there, however much has joined it."""
         is_there = 2 * (self.nodes - self.new) >= nodes_last_night
         return is_there and 2 * self.agreeing_lanes > signatures.LANES * self.had_edges > 0
+
+    def carry_on(self, last: Outline) -> bool:
+        """Whether most nodes of the smaller night have carried over, however many rows came or expired."""
+        return 2 * self.carried_over > min(
+            self.with_edges - self.lost_all_edges, sum(kind.nodes for kind in last.types)
+        )
 
     def show_the_same_graph(self, last: Outline) -> bool:
         return self.are_few or self.have_only_added(sum(kind.nodes for kind in last.types))
@@ -226,7 +232,13 @@ def _read_shard(task: Task, number: int, shard: Shard) -> LastDirectory:
 
 
 def compare_with_last_run(
-    last: LastDirectory, rows: I32, degrees: I64, relation_counts: I64, signed: Signed, lost_rows: Mask
+    last: LastDirectory,
+    rows: I32,
+    degrees: I64,
+    relation_counts: I64,
+    signed: Signed,
+    lost_rows: Mask,
+    have_old_rows: Mask,
 ) -> tuple[History, Changes]:
     """For the nodes of one shard, which had these `rows` or -1, and have these degrees and signatures."""
     before = last.nodes.take(rows)
@@ -255,7 +267,7 @@ def compare_with_last_run(
         had_edges=(before.degrees > 0).sum(),
         lost_all_edges=(with_edges & (degrees == 0)).sum(),
         agreeing_lanes=agreeing[with_edges].sum(),
-        carried_over=(with_edges & ~wiped).sum(),
+        carried_over=((degrees > 0) & have_old_rows & ~wiped).sum(),
     )
     history = History(
         tables=before.tables,

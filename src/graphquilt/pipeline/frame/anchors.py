@@ -51,9 +51,7 @@ def choose_anchors(
     held_out = nearby[:0]
     their_links = np.empty((0, LINKS), np.int64)
     if links:
-        # A crowd would have no start without its hub, and would wander off with it.
-        of_crowds = nodes[arcs_in >= max(tuning.CROWD_OF_A_PARTITION * owned, tuning.SMALLEST_CROWD)]
-        held_out, their_links = _candidates_to_hold_out(nearby[~np.isin(nearby, of_crowds)], links)
+        held_out, their_links = _candidates_to_hold_out(nearby, links)
     known = np.union1d(nearby, others_of(their_links[their_links != 0]))
     in_frame = look_up_landmarks(frame, known, sizes)
     if links:

@@ -52,16 +52,10 @@ def fit_planes(
 
 
 def _is_same_graph(task: Task, changes: Changes, agreement: Agreement) -> bool:
-    """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors.
-
-    Where the landmarks are too few or too new to tell, it is enough that most nodes keep their vectors.
-    """
+    """Equal ids do not prove that it is last night's. Its edges must, or else the fit of the vectors."""
     last = last_run(task)
-    if changes.show_the_same_graph(last):
-        return True
-    if agreement.votes < _FEWEST_VOTES:
-        return 2 * changes.carried_over > sum(kind.nodes for kind in last.types)
-    return agreement.lead > _LEAST_AGREEMENT * agreement.votes
+    suit = agreement.lead > _LEAST_AGREEMENT * max(agreement.votes, _FEWEST_VOTES)
+    return changes.show_the_same_graph(last) or changes.carry_on(last) or suit
 
 
 class Ballot(Outputs):

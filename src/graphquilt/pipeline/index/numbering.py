@@ -110,8 +110,9 @@ def number(
     has_edges, is_trained = all_degrees > 0, degrees > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
     erased = Erased.of(task, losses.rows, labels.reach, keys.hashes(list(labels.types)))
+    have_old_rows = first_times <= labels.reserve.last_time
     history, changes = compare_with_last_run(
-        last, last_rows, all_degrees, by_relation.relation_counts, signed, erased.nodes
+        last, last_rows, all_degrees, by_relation.relation_counts, signed, erased.nodes, have_old_rows
     )
 
     established = np.zeros(len(keys), np.bool_)

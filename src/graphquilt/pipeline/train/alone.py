@@ -106,7 +106,8 @@ def _make_attempt(
     seed = derive(settings.seed, attempt.name, task.index, night.number)
     # With very long training the nodes forget their starts, which may be all that ties them to the frame.
     effort = min(settings.effort, 1) if attempt.recut else settings.effort
-    phase = phase._replace(epochs=max(round(phase.epochs * effort * attempt.effort), int(effort > 0)))
+    fewest = int(effort > 0 and attempt.effort > 1)  # No setting is to get a sound partition refused.
+    phase = phase._replace(epochs=max(round(phase.epochs * effort * attempt.effort), fewest))
     if attempt.effort > 1:  # The settled nodes may be what is wrong.
         whole = replace(whole, waiting=None).without_vectors(whole.changed)
     subgraphs = [whole]
