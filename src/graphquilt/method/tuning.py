@@ -167,11 +167,13 @@ OWN_WEIGHT_IN_POSE = 0.5
 """Against 1 for the mean of the neighbours. With none, a spoiled vector would cause its node no strain."""
 STRAIN_THAT_WAKES = 0.075
 """With 0.1, fewer nodes are awake, and accounts that gain many edges lose 1% of recall."""
+STRAIN_THAT_WAKES_THE_REWIRED = 0.03
+"""For a node that has other edges than last night. One epoch is too little to learn a new basket."""
 STRAIN_OF_FULL_SPEED = 0.15
 """A bystander is woken only at this too, since the new starts of its neighbours strain it with noise."""
 STRAIN_OF_A_MISPLACED_NODE = 0.4
 """With more, a node starts among its neighbours, and a changed one does so at `STRAIN_THAT_WAKES`."""
-WEIGHTS_BETWEEN_CHANGED_NODES = (2, 1.3)
+WEIGHTS_BETWEEN_CHANGED_NODES = (2.5, 1.3)
 """In the early rounds and in the last. With 1, only half as many taken-over accounts are found."""
 LEAST_COSINE_OF_A_SHOWN_ROW = 0.97
 LEAST_COSINE_OF_AN_EARLY_ROW = 0.9

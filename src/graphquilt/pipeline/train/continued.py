@@ -132,7 +132,8 @@ class _Round:
         self._strains = self._strains_of(np.arange(len(self.awake), dtype=np.int32))
         self._strains *= ~(self.awake | self._bystanders) & (self._graph.lengths > 0)
         table[returning] = trained
-        self.awake |= self._strains > tuning.STRAIN_THAT_WAKES
+        bearable = np.where(flags.rewired, tuning.STRAIN_THAT_WAKES_THE_REWIRED, tuning.STRAIN_THAT_WAKES)
+        self.awake |= self._strains > bearable
         return flags.forgetting & ~flags.changed | (self._strains > tuning.STRAIN_OF_A_MISPLACED_NODE)
 
     def _strains_of(self, rows: I32) -> F32:
