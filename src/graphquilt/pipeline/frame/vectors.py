@@ -194,7 +194,7 @@ def start_piece(
         newcomers=Newcomers(is_new),
         piece=piece,
         nodes=Lookup.write(task, own),
-        agreement=Agreement(votes=np.count_nonzero(votes), lead=int(votes.sum())),
+        agreement=Agreement(votes=int(np.count_nonzero(votes)), lead=int(votes.sum())),
     )
 
 

@@ -41,5 +41,5 @@ class Spread(Columns):
         commonest = np.bincount(own.types, own.nodes * degrees[own.grades], 1).argmax()
         nodes = np.bincount(own.grades, own.nodes * (own.types == commonest), len(degrees))
         edges = (nodes * degrees).cumsum()
-        famous = np.count_nonzero(nodes[::-1].cumsum() >= tuning.LENGTH_OF_A_LIST) - 1
+        famous = int(np.count_nonzero(nodes[::-1].cumsum() >= tuning.LENGTH_OF_A_LIST)) - 1
         return degrees[[edges.searchsorted(edges[-1] / 2), max(famous, 0)]].astype(np.int64)

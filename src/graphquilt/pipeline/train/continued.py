@@ -152,7 +152,8 @@ class _Round:
         seed = derive(self._task.spec.settings.seed, attempt.seed, turn, self._task.index, self._night.number)
         favour = tuning.WEIGHTS_BETWEEN_CHANGED_NODES[is_last]
         objective = stitching.favouring(self.objective, self.trained, self._changed, favour)
-        moving = self.trained & stitching.moving_rows(objective, turn, self._flags.changed)
+        # A bystander that waited for a neighbour in another partition would keep that one's old vector.
+        moving = self.trained & stitching.moving_rows(objective, turn, self._flags.changed | self._bystanders)
         if not attempt.recut:
             stitching.blend(model, objective, moving & self._restarting)
         phase = tuning.LAST_CONTINUED if is_last else tuning.EARLY_CONTINUED
