@@ -52,6 +52,9 @@ class Read:
         biases, degrees = found.biases, found.degrees
         base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         self.degrees = degrees[rows]
+        biases -= manifest.ranking.biases(
+            relation, popularity=0 * degrees, degrees=degrees, base_bias=0 * base_bias
+        )
         self.popularity = np.expm1(biases / manifest.ranking.temperature_of(relation) - 8 * base_bias)[rows]
 
 
