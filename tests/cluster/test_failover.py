@@ -485,6 +485,17 @@ def test_a_leader_without_stores_goes_soon_if_a_standby_has_them(coordinators, c
     assert coordinators.leaders == list(leaders), "nobody could do better than this one"
 
 
+@pytest.mark.parametrize(("lag", "leaders"), [(15, "a"), (40, "ab")])
+def test_a_leader_stays_if_a_standby_is_merely_the_first_to_see_the_stores_start(coordinators, lag, leaders):
+    coordinators.cut_off = set("abc")
+    coordinators.wait(10, Heartbeat.advance)
+    coordinators.cut_off = {"a"}
+    coordinators.wait(lag, Heartbeat.advance)
+    coordinators.cut_off = set()
+    coordinators.wait(40, Heartbeat.advance)
+    assert coordinators.leaders == list(leaders)
+
+
 @pytest.mark.parametrize(
     ("stores", "missed", "is_cut_off"),
     [(1, 0, False), (2, 1, True), (3, 1, False), (4, 2, False), (9, 5, True)],

@@ -15,6 +15,7 @@ import logging
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Final
@@ -40,6 +41,8 @@ STUCK_SECONDS: Final = 20.0
 """A leader that knows what it lacks asks for failover sooner. No task is running, so none is lost."""
 CUT_OFF_SECONDS: Final = 10.0
 """How long a standby that reaches the stores bears with a leader that says that it cannot."""
+LOOK_AT_STORES_SECONDS: Final = 20.0
+"""How old a leader's word on the stores may be. Those that start meanwhile are seen first by a standby."""
 RELIEVE_AGAIN_SECONDS: Final = 300.0
 """How long it waits if it has itself been relieved since the last advance. Each second try doubles this."""
 LONGEST_LOOK_SECONDS: Final = 2.0
@@ -146,6 +149,8 @@ class Standby:
         self._seen = (ABSENT, ABSENT)
         """The leader's fence and the revision of its heartbeat."""
         self._seconds = 0.0
+        self._own_looks = deque[tuple[float, int, bool]]()
+        """What we have lately found of the stores. The leader is compared with the worst of that."""
         self._tried_at = -math.inf
         self._failed_at = -math.inf
         """When we last tried a commit, and when one last failed."""
@@ -162,6 +167,10 @@ class Standby:
         self._seconds += passed
         self._looked = now
         seen = (leader.fence, entry.revision if entry else ABSENT)
+        self._own_looks.append((now, unreachable, is_cut_off))
+        while self._own_looks[0][0] < now - LOOK_AT_STORES_SECONDS:
+            self._own_looks.popleft()
+        _, unreachable, is_cut_off = map(max, zip(*self._own_looks, strict=True))
         # An idle leader that reaches fewer stores than we do would leave their blobs unrepaired.
         # One that is cut off from them can finish no run, though its tasks may go on for a while.
         is_alone_cut_off = beat.is_cut_off and not is_cut_off
