@@ -149,5 +149,7 @@ def test_an_erasure_is_not_finished_while_a_killed_drivers_workers_keep_its_scra
         week.run("d")
         assert not with_traces(disks)
     else:
-        week.do("adopt", "--delete-unknown")
+        for _, name in week.holders():
+            assert not week.status()["finished"]
+            week.do("outputs", "--abandon", name)
     assert week.status()["finished"]

@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import closing
 from typing import Annotated
 
 from typer import Argument, Option, echo
@@ -131,8 +132,8 @@ def outputs(
 def _abandon(home: Home, name: str) -> None:
     from graphquilt.runs.erasing import abandon
 
-    with open_ledger(home) as ledger:
-        if not (count := abandon(ledger, name)):
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
+        if not (count := abandon(ledger, blobs, name)):
             raise UsageError(
                 f"{name} has no unfinished writer, and nothing that this machine cannot see. "
                 "`graphquilt outputs` and `graphquilt erase --status` list the places"

@@ -22,7 +22,7 @@ from graphquilt.inputs.stored import SPACE_PREFIX as GRAPH_SPACE_PREFIX
 from graphquilt.inputs.stored import StoredGraphs
 from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import place_named
-from graphquilt.runs import forgetting, keepers, sharing
+from graphquilt.runs import forgetting, keepers, retention, sharing
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import nightly, owners
 from graphquilt.runs.exporting.outputs import Output, Outputs
@@ -250,12 +250,14 @@ def _in_a_backup(place: str) -> list[Holder]:
     return []
 
 
-def abandon(ledger: Ledger, name: str) -> int:
+def abandon(ledger: Ledger, blobs: Blobs, name: str) -> int:
     """Take an operator's word for what no machine has seen go. Counts the records that this has changed."""
     known = keepers.of_turns(ledger)
     if named := known if name == _ALL_KEEPERS else known & {name}:
         keepers.give_up(ledger, named)
-        return len(named - keepers.of_turns(ledger))
+        if not (left := keepers.of_turns(ledger)):
+            retention.free_old_directions(ledger, blobs)
+        return len(named - left)
     count = Outputs(ledger).abandon(place := place_named(name, "{run}"))
     for key, entry in ledger.catalog.scan(_BACKUPS + hashed(place)).items():
         backup = Holder.model_validate_json(entry.value)
