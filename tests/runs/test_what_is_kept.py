@@ -10,7 +10,8 @@ import graphquilt
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.pin import connected
-from graphquilt.runs import backups
+from graphquilt.published.format import Manifest
+from graphquilt.runs import backups, receipt_batches
 from graphquilt.runs.copies import Inventory, awaited_blobs
 from graphquilt.runs.ledger import line_key
 from graphquilt.runs.records import Line
@@ -100,6 +101,13 @@ def test_verify_names_a_lost_blob_of_an_earlier_nights_step(home, is_in_its_line
         assert [ref.digest for ref in awaited_blobs(ledger, blobs, ())] == [lost.name]
     with pytest.raises(GraphquiltError, match="the rest of the home is not sound"):
         command(home, "verify")
+
+
+def test_what_a_manifest_names_is_repaired_though_the_receipts_are_gone(home):
+    with connected(Home(home)) as (ledger, blobs):
+        run = ledger.current()
+        receipt_batches.delete(ledger.catalog, run, {})
+        assert set(Manifest.read(blobs, run.manifest).refs) <= set(Inventory(ledger, blobs).refs())
 
 
 def test_one_lost_step_hides_no_other_from_repair(home):

@@ -13,6 +13,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.retention import sweeper
 from graphquilt.storage.blobs import BlobRef, late_deletions
 from graphquilt.storage.bucket import Bucket
+from graphquilt.storage.catalog import log_end
 from graphquilt.storage.formats import seal_sections
 from tests.earlier_releases import Release
 from tests.runs.test_backups import command, contents, copy_of, delete_all
@@ -123,8 +124,19 @@ def test_blobs_that_are_copied_back_after_verify_has_failed_get_spares_too(s3_ur
     command(s3_url, "verify")
 
 
-@pytest.mark.parametrize("last", ["a restore", "a night that failed", "the copy was verified"])
-def test_a_bucket_that_was_copied_back_is_refused_whichever_command_came_last(s3_url, tmp_path, last):
+@pytest.mark.parametrize(
+    "last",
+    [
+        "a restore",
+        "a night that failed",
+        "the copy was verified",
+        "one that was killed",
+        "the copy was changed",
+    ],
+)
+def test_a_bucket_that_was_copied_back_is_refused_whichever_command_came_last(
+    s3_url, tmp_path, last, monkeypatch
+):
     (graph := tmp_path / "edges.csv").write_text("src,dst\n1,2\n2,3\n")
     command(home := f"{s3_url}/home", "upload", graph, "store://first")
     if last == "a restore":
@@ -134,13 +146,23 @@ def test_a_bucket_that_was_copied_back_is_refused_whichever_command_came_last(s3
         graph.write_text("src,dst,weight\n1,2,heavy\n")
         night = ["run", str(graph), "--run-id=bad", "--partitions=1", "--workers=1", "--home", home]
         assert CliRunner().invoke(app, night).exit_code and "bad" in command(home, "runs")
+    if last == "one that was killed":
+        with monkeypatch.context() as patch:
+            patch.setattr(log_end, "record_time", lambda *_, **__: None)
+            command(home, "upload", graph, "store://second")
+        assert "store://second" in command(home, "graphs"), "the home itself stays open"
     copy = copy_of(home, f"{s3_url}/copy")
+    if last == "the copy was changed":
+        command(copy, "upload", graph, "store://second")
     if last == "the copy was verified":
         command(copy, "verify")
     time.sleep(1.1)
     delete_all(home)
     with pytest.raises(UsageError, match="copied back to its old names"):
         command(copy_of(copy, home), "graphs")
+    if last != "a night that failed":
+        command(home, "verify")
+        command(home, "upload", graph, "store://third")
 
 
 def test_the_first_removal_from_a_catalog_that_has_no_identity_yet_works(s3_url, tmp_path):

@@ -55,7 +55,7 @@ def test_a_blob_is_away_while_a_store_that_may_have_it_cannot_say(stores: Stores
     given_up.add(stores.catalog, [ref])
     assert blobs.locate([ref], overdue=True) == [Whereabouts.GONE]
     with pytest.raises(BlobLostError):
-        blobs.read_whole(ref)
+        stores.client().read_whole(ref)
 
 
 def test_a_blob_is_gone_once_every_listed_disk_lacks_it(stores: Stores) -> None:

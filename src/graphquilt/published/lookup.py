@@ -137,14 +137,14 @@ def _find_in_night(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFo
 
 
 def are_lost(blobs: Blobs, manifest: Manifest, keys: Keys, missed: Collection[str]) -> Mask:
-    """Whether each node needs a blob that has no copy, or one whose digest a read has `missed`."""
+    """Whether each node needs a blob that is gone, or one whose digest a read has `missed`."""
 
     def lacking(numbers: NDArray[np.integer], refs_of: Callable[[int], Iterable[BlobRef | None]]) -> Mask:
         pairs = [(number, ref) for number in np.unique(numbers) for ref in refs_of(number) if ref]
-        counted = zip(pairs, blobs.audit([ref for _, ref in pairs], deep=False), strict=True)
-        return np.isin(
-            numbers, [number for (number, ref), some in counted if not some or ref.digest in missed]
-        )
+        refs = list({ref for _, ref in pairs})
+        unfound = [ref for ref, some in zip(refs, blobs.audit(refs, deep=False), strict=True) if not some]
+        gone = set(blobs.gone(unfound, overdue=True))
+        return np.isin(numbers, [number for number, ref in pairs if ref in gone or ref.digest in missed])
 
     def of_shard(number: int) -> list[BlobRef | None]:
         shard = manifest.shards[number]

@@ -412,7 +412,7 @@ class Inventory:
                 refs += self._ledger.kept(run)  # It gains receipts with no change to its record.
             else:
                 refs += listed(run.space, partial(self._ledger.kept, run))
-                refs += listed(run.manifest, partial(sharing.published_again, self._blobs, run))
+                refs += listed(run.manifest, partial(sharing.named_by_manifest, self._blobs, run))
             if run.has_snapshot:
                 refs.append(run.spec.snapshot.listing)
                 refs += listed(

@@ -11,6 +11,7 @@ We also tell a bucket that was copied back by hand to its old names, where a lat
 Such a copy has the bytes of the home as it once was, but not the times that the store gave its objects. So
 each command ends by recording the time of the note, with the URL, which a move changes. The
 records of other URLs are kept, since a copy may be verified where it lies, and then come back.
+A killed command records nothing. So the time of the `barrier`, which is written once, is recorded too.
 """
 
 import re
@@ -25,7 +26,7 @@ from typing import TYPE_CHECKING, Final, NamedTuple, Self
 from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.storage.bucket import LATE_SECONDS, Bucket, TooOftenError
 from graphquilt.storage.catalog import ABSENT
-from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Files, Listing, State, path_of
+from graphquilt.storage.catalog.commit_log import FENCE, FOLDER, Files, Listing, State, name_of, path_of
 from graphquilt.storage.catalog.folder_files import FolderFiles
 
 if TYPE_CHECKING:
@@ -199,19 +200,32 @@ class _Sighting(NamedTuple):
         return {each[0]: cls(*each) for each in zip(lines[::3], lines[1::3], lines[2::3], strict=False)}
 
     @classmethod
-    def now(cls, bucket: Bucket) -> Self | None:
-        if listed := bucket.list(FOLDER, after="l").get(FILE.removeprefix(f"{FOLDER}/")):
+    def now(cls, bucket: Bucket) -> "tuple[Self, list[float]] | None":
+        """With the times of the barrier's objects."""
+        listing = bucket.list(FOLDER, after=name_of(int(FENCE) - 2))
+        if listed := listing.get(FILE.removeprefix(f"{FOLDER}/")):
             note = bucket.get(FILE, options={"if_match": listed.etag})
             if note:
-                return cls(bucket.url.encode(), bytes(note).strip(), b"%f" % listed.written)
+                barrier = [each.written for name, each in listing.items() if name[0].isdigit()]
+                return cls(bucket.url.encode(), bytes(note).strip(), b"%f" % listed.written), barrier
         return None
+
+    def of_barrier(self, written: float) -> Self:
+        """It holds for every note of the same log."""
+        log = self.note.split(b" ")[1:2]
+        return type(self)(self.url + b" barrier", b"".join(log), b"%f" % written)
 
 
 def record_time(bucket: Bucket, *, is_guarded: bool = False) -> None:
     """The time of a note is recorded once, and again only when no late deletion can do harm."""
-    recorded, now = _Sighting.recorded(bucket), _Sighting.now(bucket)
-    if now and (is_guarded or now.url not in recorded or recorded[now.url].note != now.note):
-        _write_times(bucket, recorded | {now.url: now})
+    recorded, seen = _Sighting.recorded(bucket), _Sighting.now(bucket)
+    if not seen:
+        return
+    now, barrier = seen
+    is_new = now.url not in recorded or recorded[now.url].note != now.note
+    if is_guarded or (is_new and not _was_put_back(recorded, now, barrier)):
+        sightings = [now, now.of_barrier(max(barrier))] if barrier else [now]
+        _write_times(bucket, recorded | {each.url: each for each in sightings})
 
 
 def expose(bucket: Bucket, end: End) -> None:
@@ -226,10 +240,23 @@ def _write_times(bucket: Bucket, sightings: dict[bytes, _Sighting]) -> None:
 
 
 def is_exposed(bucket: Bucket) -> bool:
-    then = _Sighting.recorded(bucket).get(bucket.url.encode())
-    if not (then and (now := _Sighting.now(bucket))):
+    recorded = _Sighting.recorded(bucket)
+    seen = _Sighting.now(bucket) if bucket.url.encode() in recorded else None
+    return seen is not None and _was_put_back(recorded, *seen)
+
+
+def _was_put_back(recorded: dict[bytes, _Sighting], now: _Sighting, barrier: list[float]) -> bool:
+    """Lately, and to a URL that it has had before."""
+    if (then := recorded.get(now.url)) is None or time.time() - float(now.written) >= LATE_SECONDS:
         return False
-    return then.note == now.note and then != now and time.time() - float(now.written) < LATE_SECONDS
+    if then.note == now.note:
+        return then != now
+    was_changed_elsewhere = any(each.note == now.note for each in recorded.values())
+    oldest = min(barrier, default=0)
+    ours = now.of_barrier(oldest)
+    first = recorded.get(ours.url, ours)
+    is_all_new = first.note == ours.note and float(first.written) < float(ours.written)
+    return was_changed_elsewhere or (is_all_new and time.time() - oldest < LATE_SECONDS)
 
 
 def require_unexposed(bucket: Bucket) -> None:

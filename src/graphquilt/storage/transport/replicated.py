@@ -3,6 +3,7 @@
 import functools
 import json
 import logging
+import math
 import shutil
 import socket
 import statistics
@@ -15,7 +16,7 @@ from contextlib import closing, suppress
 from typing import NamedTuple
 
 from graphquilt.crashpoints import crash_point
-from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobMissedError, GraphquiltError, UnavailableError
 from graphquilt.storage.blobs import BlobRef, Blobs, Sealed, Whereabouts, is_scratch
 from graphquilt.storage.blobs.disk import Condition, Copies, Disk, check_space
 from graphquilt.storage.blobs.readings import Reading, Sections, Whole
@@ -47,6 +48,8 @@ _PARALLEL_REPAIRS = 4
 _ROOM_TO_STASH = 32
 """A disk must keep room for so many more such blobs, since the others cannot be done without."""
 _FEW_BLOBS = 4
+_GIVEN_UP_SECONDS = 5
+"""In an outage every request of a server may miss a blob. They must not all ask the catalog."""
 _LARGE_BYTES = 4 << 20
 _FIRST_COPY_GRACE = 5
 """A put waits this many times longer for its first copy. If both nodes are slow, a third would be too."""
@@ -95,6 +98,7 @@ class ReplicatedBlobs(Blobs):
         self._here = here
         self._latest = latest
         self._given_up = given_up
+        self._lately_given_up: tuple[float, Collection[BlobRef]] = -math.inf, ()
         self._uses_relays = uses_relays or here is not None
         self._former_rings: list[Ring] = []
         """Workers write by these until they are restarted."""
@@ -191,10 +195,13 @@ class ReplicatedBlobs(Blobs):
         if not unreached:
             self._fetch(reading, (), on_bad_part)  # A volume may have only just been mounted.
             return
-        with suppress(UnavailableError):
-            if {reading.refs[item] for item in reading.missing}.issubset(self._given_up()):
-                unreached = ()
-        reading.check_complete(unreached)
+        asked_at, accepted = self._lately_given_up
+        if time.monotonic() > asked_at + _GIVEN_UP_SECONDS:
+            self._lately_given_up = time.monotonic(), accepted
+            with suppress(GraphquiltError):
+                self._lately_given_up = time.monotonic(), (accepted := self._given_up())
+        is_accepted = all(reading.refs[item] in accepted for item in reading.missing)
+        reading.check_complete(() if is_accepted else unreached)
 
     def _keeps_at_hand(self, ref: BlobRef) -> bool:
         """A worker that is no store keeps a copy of its tasks' cache. It counts for nothing."""
