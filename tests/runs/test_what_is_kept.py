@@ -17,6 +17,7 @@ from graphquilt.runs.ledger import line_key
 from graphquilt.runs.records import Line
 from graphquilt.runs.steps import Steps
 from support.services import flip_byte
+from tests.export.test_smaller import orders
 from tests.following.shop import Shop, hour
 from tests.published_steps import current_rows, rows_of, step
 from tests.runs.test_borrowing import lent  # noqa: F401
@@ -191,3 +192,30 @@ def test_a_restored_folder_is_for_the_same_users_whoever_restores_it(home, tmp_p
     assert {each.st_mode & 0o7777 for path, each in made.items() if path.is_dir()} == {mode}
     assert made[largest(home / "restored")].st_mode & 0o004
     assert not made[largest(home / "restored", "*-check_stamps")].st_mode & 0o004
+
+
+def test_readers_cannot_enter_a_restored_folder_until_its_input_is_closed(home, tmp_path, monkeypatch):
+    command(home, "backup", tmp_path / "backup")
+    close, modes = backups.close_to_readers, []
+
+    def watched(ledger, blobs):
+        modes.append(blobs.folder.parent.stat().st_mode & 0o077)
+        close(ledger, blobs)
+
+    monkeypatch.setattr(backups, "close_to_readers", watched)
+    (home / "blobs").chmod(0o755)
+    command(home, "restore", tmp_path / "backup")
+    assert modes == [0]
+
+
+def test_a_home_that_we_made_is_shared_by_opening_its_top(home):
+    assert not home.stat().st_mode & 0o077
+    assert (home / "catalog.sqlite").stat().st_mode & 0o044 == 0o044
+
+
+@pytest.mark.parametrize("incremental", [True, False])
+def test_the_id_of_a_step_is_not_used_again_once_its_night_has_gone(home, incremental):
+    (home / "graphquilt.toml").write_text("keep_runs = 1\n")
+    night(home, 2)
+    with pytest.raises(UsageError, match="retention has removed it"):
+        graphquilt.embed(orders(2), home, run_id="noon", incremental=incremental, workers=1, progress=False)

@@ -13,7 +13,7 @@ from contextlib import closing, suppress
 from datetime import UTC, datetime
 from functools import partial
 from itertools import compress
-from pathlib import Path, PurePosixPath
+from pathlib import PurePosixPath
 from typing import Final, Literal, NamedTuple, Self, TypeAlias, cast
 
 from pydantic import ValidationError
@@ -28,7 +28,7 @@ from graphquilt.errors import (
 )
 from graphquilt.home import SETTINGS_FILE, Home
 from graphquilt.runs import sharing, unknown
-from graphquilt.runs.access import give_to_the_users_of
+from graphquilt.runs.access import Access
 from graphquilt.runs.closing import close_to_readers
 from graphquilt.runs.copies import Inventory, name_of
 from graphquilt.runs.exporting import restores
@@ -237,7 +237,8 @@ def _copy(
 
     log = target.storage.new_log()
     log.prepare()
-    _open_to_its_users(target, replaced)
+    access = Access(target, replaced)
+    access.give_to_writers()
     copies = target.storage.blobs(lambda: identity)
     with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
         copy = partial(_copy_blob, source.storage.files(), copies)
@@ -266,17 +267,13 @@ def _copy(
     state.entries.pop(_LACKED_KEY, None)
     if lacked := sorted(missing - needed - spoilt):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
-    _open_to_its_users(target, replaced)
+    access.give_to_writers()
     close_to_readers(ledger, copies)
+    access.let_readers_in()
     restores.before_the_switch(state, replaced)
     log.begin_with(state)
     current = Steps(ledger).current()
     return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
-
-
-def _open_to_its_users(target: Home, replaced: Home) -> None:
-    if target.storage.blobs().folder:
-        give_to_the_users_of(Path(replaced.storage.root), Path(target.storage.root), Path(target.location))
 
 
 def _precious(ledger: Ledger, blobs: Blobs) -> list[BlobRef]:

@@ -12,6 +12,7 @@ order                          how many snapshots were ever begun
 rollback                       what `order` was at the last rollback
 rollbacks/REVISION             the token of the rollback that moved `current` on from that revision
 past/ID                        a PastRun, from when the ID is first submitted
+past-steps/ID                  a step had this ID, and has gone with its night
 repeats/ID                     what `order` became when the ID was last submitted again
 rejected/HASH                  present if a rollback rejected this input, until a run of it is current again
 doubt, doubted-sizes/          present if 0.3 rejected an input; see `upgrade.doubts`
@@ -133,6 +134,10 @@ def past_key(run_id: str) -> str:
 
 def line_key(run: RunRecord) -> str:
     return f"line/{run.space}"
+
+
+def past_step_key(run_id: str) -> str:
+    return f"past-steps/{run_id}"
 
 
 def named_step_key(run_id: str) -> str:
@@ -639,7 +644,8 @@ class Ledger:
         receipt_batches.delete(self.catalog, record, expect)
         self.catalog.delete_prefix(history_prefix(record), expect)
         for step in self.named_steps(record):
-            self.catalog.commit(expect=expect, delete=[named_step_key(step.id)])
+            spent = {past_step_key(step.id): b"1"}
+            self.catalog.commit(expect=expect, put=spent, delete=[named_step_key(step.id)])
         self.catalog.commit(
             expect=expect,
             put=put,

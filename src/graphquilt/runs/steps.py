@@ -16,7 +16,16 @@ from typing import Final, NamedTuple
 from pydantic import TypeAdapter
 
 from graphquilt.errors import BlobMissedError, UnknownRunError
-from graphquilt.runs.ledger import CURRENT, HALTED, PINNED, Ledger, line_key, named_step_key, run_key
+from graphquilt.runs.ledger import (
+    CURRENT,
+    HALTED,
+    PINNED,
+    Ledger,
+    line_key,
+    named_step_key,
+    past_step_key,
+    run_key,
+)
 from graphquilt.runs.records import Line, RunRecord, Step
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.catalog import ABSENT
@@ -91,8 +100,10 @@ class Steps:
         return bool(levels) and not is_level and not self._ledger.pinned()[0]
 
     def named(self, run_id: str) -> Step | None:
-        """The step that was given this ID."""
+        """The step that was given this ID. Raises if that has gone, since no other may take the ID."""
         entry = self._catalog.get(named_step_key(run_id))
+        if not entry and self._catalog.get(past_step_key(run_id)):
+            raise UnknownRunError(f"run {run_id} ended earlier, and retention has removed it")
         return Step.model_validate_json(entry.value) if entry else None
 
     def find(self, run_id: str, blobs: Blobs | None) -> RunRecord:

@@ -197,11 +197,12 @@ def _listed(found: os.stat_result) -> Listed:
 
 
 def _write(path: Path, data: bytes) -> None:
-    """Whoever may read the folder may read the file, whatever our umask."""
+    """Whoever may read the folder may read the file, whatever our umask. A closed one may yet be shared."""
     with path.open("wb") as file:
         with suppress(OSError):  # Some file systems have no modes.
             folder = path.parent.stat()
-            os.fchmod(file.fileno(), folder.st_mode & 0o666)
+            later_readers = 0 if folder.st_mode & 0o077 else os.fstat(file.fileno()).st_mode & 0o044
+            os.fchmod(file.fileno(), folder.st_mode & 0o666 | later_readers)
             own_like(file.fileno(), folder)
         if data:
             file.write(data)
