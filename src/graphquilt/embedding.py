@@ -169,9 +169,7 @@ def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:
 
 def _has_lost_its_files(ledger: Ledger, record: RunRecord) -> bool:
     """As to a compaction, before it had saved a partition."""
-    return (record.reason or "").endswith(
-        ("it has changed since the snapshot was taken", "no such object")
-    ) and ledger.failed_on_bad_input(record)
+    return record.file_changed and ledger.failed_on_bad_input(record)
 
 
 def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:

@@ -11,6 +11,7 @@ import graphquilt
 from graphquilt import Table
 from graphquilt.following import follower
 from graphquilt.following.known_rows import KnownRows
+from graphquilt.published.overlay import Overlay
 from tests.earlier_homes import command
 from tests.following.shop import MIDNIGHT, QUIETLY, Shop, hour, purchases, trade
 
@@ -252,3 +253,13 @@ def test_ties_do_not_go_by_what_is_in_memory(shop):
         before = ask()
         run.preload("product", only=stock)
         assert len(before[0]) == 10 and ask() == before
+
+
+def test_a_large_lookup_reads_each_of_a_steps_buckets_about_once(shop, monkeypatch):
+    shop.write(f"{TODAY}/0", purchases(np.arange(20_000) % 1600, 9000 + np.arange(20_000), 1))
+    monkeypatch.setattr("graphquilt.published.lookup._BUCKETS_AT_ONCE", 500)
+    asked, read = [], Overlay._read_buckets
+    with shop.step() as run:
+        monkeypatch.setattr(Overlay, "_read_buckets", lambda *given: asked.extend(given[2]) or read(*given))
+        assert (run.degrees("product", range(9000, 29_000)) == 1).all()
+    assert 20 < len(asked) <= len(set(asked)) + 10

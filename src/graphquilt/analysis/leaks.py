@@ -42,7 +42,7 @@ class Trained(NamedTuple):
     def require_end_before(self, since: datetime) -> None:
         census, until = self.record.census, self.record.spec.snapshot.until
         ends = [self.run.manifest.latest, self.record.newest_edge, census.last_time if census else None]
-        ends += [self.record.step.latest] if self.record.step else []
+        ends += [self.record.step.latest, self.record.step.stray] if self.record.step else []
         if (latest := max(end for end in ends if end is not None)) >= since.timestamp():
             when = f"up to {datetime.fromtimestamp(latest, UTC).isoformat()}"
         elif (

@@ -88,8 +88,11 @@ def find(blobs: Blobs, manifest: Manifest, keys: Keys, formula: BiasFormula | No
     located = _find_in_night(blobs, manifest, keys, formula)
     if isinstance(manifest, View):
         at_once = _BUCKETS_AT_ONCE * 4 // len(manifest.overlay.segments)
+        order = np.arange(len(keys))
+        if len(keys) > at_once:  # Keys of the same buckets go together, so that each is read once.
+            order = np.argsort(keys.hash_ranges(manifest.type_names, 1 << 31))
         for start in range(0, len(keys), at_once):
-            some = np.arange(start, min(start + at_once, len(keys)))
+            some = order[start : start + at_once]
             found, rows = manifest.overlay.find(blobs, keys.take(some) if len(some) < len(keys) else keys)
             located.update(some[found], rows, formula)
     return located

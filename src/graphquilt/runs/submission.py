@@ -27,6 +27,7 @@ from graphquilt.errors import (
 )
 from graphquilt.home.config import Config
 from graphquilt.inputs.erased import Erased
+from graphquilt.inputs.files import FileChangedError
 from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
@@ -251,6 +252,8 @@ class Submitter:
                 return record if record.space == space else None
             except _SnapshotLostError:
                 self._say("this process was paused for so long that its snapshot may have been freed")
+            except FileChangedError as error:
+                self._say(f"{error}, so the snapshot is taken again")
             except _CacheGoneError:
                 self._say("another run has become current, so the snapshot is taken again")
             except _GraphRemovedError:
