@@ -332,3 +332,13 @@ def test_the_command_exports_its_step(shop, tmp_path):
         assert "one" in said
     files = (tmp_path / "one").rglob("*.parquet")
     assert sum(pq.read_table(file)["degree"].to_numpy().sum() for file in files) == shop.expected().total()
+
+
+def test_a_night_whose_drivers_clock_was_days_behind_takes_steps(tmp_path, monkeypatch):
+    shop = Shop(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr("graphquilt.runs.ledger._now", lambda: time.time() - 3 * 86_400)
+        shop.night()
+    shop.write(f"{TODAY}/0", hour(0))
+    with shop.step() as run:
+        assert run.night == "night" and run.chosen.record.ended < time.time() - 2 * 86_400

@@ -103,7 +103,8 @@ def _while_pinned(tip: Tip) -> str:
 
 
 def _unfit_for_steps(night: RunRecord, blobs: Blobs) -> str | None:
-    if time.time() - (night.ended or 0) > OLDEST_NIGHT:
+    # Its driver's clock may have been behind. It is no older than its newest file, by that one's store.
+    if time.time() - max(night.ended or 0, night.spec.snapshot.written) > OLDEST_NIGHT:
         return f"run {night.id} was made over two days ago"
     if night.manifest and not read_outline(blobs, night.manifest).part_count:
         return f"run {night.id} was made by version 0.4 or earlier"
