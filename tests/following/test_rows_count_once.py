@@ -263,3 +263,14 @@ def test_a_large_lookup_reads_each_of_a_steps_buckets_about_once(shop, monkeypat
         monkeypatch.setattr(Overlay, "_read_buckets", lambda *given: asked.extend(given[2]) or read(*given))
         assert (run.degrees("product", range(9000, 29_000)) == 1).all()
     assert 20 < len(asked) <= len(set(asked)) + 10
+
+
+def test_a_steps_open_blobs_tell_nothing_of_its_files(shop):
+    shop.write(f"{TODAY}/seller=private/0", hour(0, 10))
+    with shop.step() as run:
+        opened = [
+            path.read_bytes() for path in (shop.home / "blobs" / run.chosen.record.overlay_space).iterdir()
+        ]
+    assert opened and not any(
+        word in each for each in opened for word in (b"private", b'"marks"', b'"files"')
+    )

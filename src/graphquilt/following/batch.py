@@ -1,5 +1,6 @@
 """Gathering the rows of one step, and the record from which that step can be taken again."""
 
+import json
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -28,6 +29,8 @@ from graphquilt.pipeline.index.labels import MOST_RELATIONS, MOST_TYPES, check_c
 from graphquilt.pipeline.index.stray_times import Milestones
 from graphquilt.published.format import NodeType
 from graphquilt.published.scan import are_erased
+from graphquilt.runs.records import Step
+from graphquilt.runs.steps import facts_of
 from graphquilt.settings import Frozen, InputColumn
 from graphquilt.storage.blobs import BlobRef, Blobs
 
@@ -46,11 +49,27 @@ class Facts(Frozen):
     relations: list[str]
     """The night's come first in both."""
     data: BlobRef
-    """Its sections are the keys, the rows that were not set aside, and the hashes of each piece."""
+    """Its sections are the keys, the rows that were not set aside, each piece's hashes, and our other fields.
+
+    It is closed to readers. A step's own blob is open, and so has only this.
+    """
     skipped: list[tuple[FileKey, int]] = Field(default_factory=list)
     """How many bad rows each file had, if any."""
     marks: Milestones | None = None
     """Of the night's rows, and of all the steps' up to this one."""
+
+    @classmethod
+    def of_steps(cls, blobs: Blobs, steps: Sequence[Step]) -> list["Facts"]:
+        opened = list(map(json.loads, facts_of(blobs, steps)))
+        refs = {at: BlobRef(*each["data"]) for at, each in enumerate(opened) if "pieces" not in each}
+        for at, rest in zip(
+            refs, blobs.read_sections([(ref, ref.count - 1) for ref in refs.values()]), strict=True
+        ):
+            opened[at] |= json.loads(bytes(rest))
+        return list(map(cls.model_validate, opened))
+
+    def for_readers(self) -> bytes:
+        return self.model_dump_json(include={"data"}).encode()
 
     def read(self, blobs: Blobs) -> tuple[Keys, Rows]:
         keys, rows = blobs.read_sections([(self.data, _KEYS), (self.data, _ROWS)])
@@ -166,16 +185,16 @@ class Batch:
             *pack_sections(Shuffle(rows, np.array([0, len(rows.times)]))),
             *(hashes for _, hashes in self._pieces),
         ]
-        data = blobs.put_sections(space, sections)
-        return Facts(
+        facts = Facts.model_construct(
             files=self.files,
             pieces=self.pieces,
             types=types,
             relations=self.relations,
-            data=data,
             marks=marks,
             skipped=list(self.skipped.items()),
         )
+        data = blobs.put_sections(space, [*sections, facts.model_dump_json(exclude={"data"}).encode()])
+        return facts.model_copy(update={"data": data})
 
 
 def _row_hashes(key_hashes: I64, rows: Rows, relations: Sequence[str]) -> I64:

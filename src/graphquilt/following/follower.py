@@ -47,7 +47,7 @@ from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import Step
 from graphquilt.runs.step_audits import Damage, StepAudits
 from graphquilt.runs.stepping import StepWriter
-from graphquilt.runs.steps import Steps, Tip, facts_of, up_to
+from graphquilt.runs.steps import Steps, Tip, up_to
 from graphquilt.runs.windows import Input
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog.holds import Hold
@@ -145,8 +145,8 @@ class Follower:
         if steps[: len(self._noted)] != self._noted:
             self._forget()
         new = steps[len(self._noted) :]
-        for step, facts in zip(new, facts_of(self._blobs, new), strict=True):
-            self._note(step, Facts.model_validate_json(facts))
+        for step, facts in zip(new, Facts.of_steps(self._blobs, new), strict=True):
+            self._note(step, facts)
 
     def _forget(self) -> None:
         night = self.night
@@ -444,7 +444,7 @@ class Follower:
             edges=len(rows.times),
             set_aside=int(is_unsound.sum()),
             reason=reason,
-            facts=facts.model_dump_json().encode(),
+            facts=facts.for_readers(),
             inputs=[facts.data],
             run_id=run_id,
             erased=self._erased.digest,
