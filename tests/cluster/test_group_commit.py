@@ -79,7 +79,7 @@ def test_a_readers_comparison_is_refused_if_etcd_could_not_judge_it(key: str, re
     hold = {"request_put": {"key": as_text(b"holds/run/7"), "value": "", "lease": 7}}
     compare = {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
     body = json.dumps({"compare": [compare], "success": [hold]}).encode()
-    status, _ = Gateway(lambda *_: {}).forward("/v3/kv/txn", body)
+    status, _ = Gateway(lambda *_: {}, has_older_readers=lambda: True).forward("/v3/kv/txn", body)
     assert status == (200 if key and revision == 1 else 403)
 
 
