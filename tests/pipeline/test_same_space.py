@@ -89,6 +89,16 @@ def test_one_erased_row_scatters_no_household_whose_rows_have_only_expired(night
     assert kept(last, tonight, "shopper", others).min() > 0.9
 
 
+def test_a_market_that_was_always_apart_stays_put_when_one_of_its_stores_is_erased(night):
+    random, everyone = np.random.default_rng(0), np.arange(SHOPPERS)
+    who = random.integers(SHOPPERS, size=15_000)
+    orders = dated(0, who, random.integers(20, size=len(who)) * 10 + who % 10)
+    stores = dated(0, everyone, everyone % 30, "shops_at", "store")
+    last = night([orders, stores], partitions=1)
+    tonight = night([orders, stores.filter(everyone % 30 >= 3)], last, partitions=1)
+    assert kept(last, tonight, "product", range(200)).min() > 0.6
+
+
 def test_one_markets_peak_does_not_turn_another(night):
     week = [sales(day, 9000, shelf=120) for day in range(7)] + [sales(6, 4000, 400, shelf=8, first=10**6)]
     last = night(week)

@@ -19,6 +19,7 @@ from graphquilt.method.model import Model
 _ARCS_OF_A_HOUSEHOLD = 64
 _ARCS_PER_TIE = 8
 """A larger group with more arcs for each of a node's ties to it has a place of its own, as a ring does."""
+_PEOPLE_OF_A_HOUSEHOLD = 8
 _SAMPLE_OF_THE_GRAPH = 4096
 
 
@@ -50,15 +51,15 @@ def scatter_stranded(
 ) -> None:
     """Put each component that has been cut off in a random direction, as a fresh run would.
 
-    One that was apart before must stay where it is. So one of its nodes must be `uprooted`, or be
-    `forgetting` and still lie near the rest of the graph.
+    One that was apart before must stay where it is. So one of its nodes must be `forgetting` and still lie
+    near the rest of the graph, or be `uprooted`. Many of those are a market that has lost a hub of its own.
     """
     groups = _components(arcs.bounds, arcs.heads, np.zeros(len(nodes), np.bool_))
     own = groups[: arcs.nodes]
     ties = np.bincount(own, arcs.counts() * forgetting, len(nodes)).astype(np.int64)
     is_apart = _are_dependent(groups, nodes, arcs, lengths, ties)
-    is_cut_off = uprooted.copy()
-    if len(doubtful := np.flatnonzero(is_apart[own] & forgetting & ~uprooted).astype(np.int32)):
+    is_cut_off = uprooted & (np.bincount(own, uprooted)[own] <= _PEOPLE_OF_A_HOUSEHOLD)
+    if len(doubtful := np.flatnonzero(is_apart[own] & forgetting & ~is_cut_off).astype(np.int32)):
         is_tied = count_arcs_in(arcs.heads, len(nodes)) > 0
         rest = np.flatnonzero(~is_apart[groups] & is_tied & fixed_point.has_vector(model.table))
         codes = fixed_point.as_codes(model.table[rest[:: len(rest) // _SAMPLE_OF_THE_GRAPH + 1]])
