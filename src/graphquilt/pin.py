@@ -6,10 +6,12 @@ import os
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
+from itertools import count
 from typing import NamedTuple
 
 from graphquilt.errors import (
     AccessDeniedError,
+    GraphquiltError,
     UnavailableError,
     UnknownRunError,
     UsageError,
@@ -25,6 +27,8 @@ from graphquilt.storage.catalog import CatalogReplacedError, Lease
 from graphquilt.storage.catalog.commit_log import NotWrittenError
 
 _CHECK_SECONDS = 10
+_CHECKS_PER_LIST = 3
+"""So a reader that is open learns of an erasure within a minute, even if one look fails."""
 _LATE_LOOKUP_SECONDS = 0.1
 """A lookup asks the other copy after this long, because its caller is waiting and the request is small."""
 _is_collecting = False
@@ -115,8 +119,8 @@ class Pin:
                 self.record = run.record
             else:
                 ledger = self.ledger
-                self.erased = Erased.read(ledger.catalog)
                 self._open_blobs()
+                self.erased = Erased.read(ledger.catalog, self.blobs)
                 self.record, self._hold, self._reader_lock = _hold_published(ledger, self.blobs, run)
             undo.pop_all()
         self._heirs = Heirs()
@@ -143,9 +147,14 @@ class Pin:
                 self._is_inherited = False
 
     def learn_of_erasures(self) -> None:
-        """Before an output. Without the catalog, that is recorded as being as old as our list."""
-        with suppress(UnavailableError, CatalogReplacedError):
-            self.erased = Erased.read(self.ledger.catalog, self.erased)
+        """Without the catalog we keep the list that we have, and an output is recorded as being that old."""
+        with suppress(UnavailableError):
+            try:
+                self.erased = Erased.read(self.ledger.catalog, self.blobs, self.erased)
+            except CatalogReplacedError:  # After a restore, the list goes on in other blobs than ours.
+                with connected(Home(self.home.location, is_reader=True)) as (ledger, blobs):
+                    if (erased := Erased.read(ledger.catalog, blobs)).digest != self.erased.digest:
+                        self.erased = erased.loaded(blobs)
 
     def let_go(self) -> None:
         """The garbage collector runs in any thread, under whatever locks that holds. So it must not wait."""
@@ -201,10 +210,16 @@ class Pin:
 
     def _keep_holding(self) -> None:
         """Take a lease if there is none, or if it ran out while this reader was paused or cut off."""
-        while not self.closed.wait(_CHECK_SECONDS):
+        for checks in count(1):
+            if self.closed.wait(_CHECK_SECONDS):
+                return
             self._follow_the_cluster()
             if self._is_held_by_another:
                 continue
+            with self._changing, suppress(GraphquiltError):
+                if checks % _CHECKS_PER_LIST == 0 and not self.closed.is_set():
+                    self.connect()
+                    self.learn_of_erasures()
             with self._changing, suppress(UnavailableError, UsageError):
                 is_held = self._hold and self._hold.alive and not self._hold_is_outdated
                 if not self.closed.is_set() and not is_held:

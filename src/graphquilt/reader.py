@@ -204,7 +204,7 @@ class Run(Analyses):
         """Whether each id could be of this type, and the keys of those that could."""
         asked = id_array(self.kind(type), ids)
         valid = np.array(asked.is_valid())
-        valid[valid.copy()] = ~self._hidden.among(type, asked.drop_null())
+        valid[valid.copy()] = ~self._hidden.among(type, asked.drop_null(), self._lookup_blobs)
         types = np.full(valid.sum(), self.manifest.type_names.index(type), np.int32)
         return valid, Keys.of(types, asked.filter(valid))
 
@@ -621,7 +621,9 @@ class Run(Analyses):
         cells, search = get_cells(), search._replace(k=min(search.k, nodes))
         if search.type in (hidden := self._hidden).types:
             kind = self.kind(search.type)
-            search = search._replace(are_hidden=lambda ids: hidden.among(kind.name, id_array(kind, ids)))
+            search = search._replace(
+                are_hidden=lambda ids: hidden.among(kind.name, id_array(kind, ids), self._lookup_blobs)
+            )
         if isinstance(only, Matches):
             return only.best(search, cells, self.kind(search.type), queries, excluded), None
         search.check_cost(min(int(cells.bounds[-1]), nodes))

@@ -42,7 +42,7 @@ def missed_home(cluster, folder):
 
 def calls_etcd(release):
     """Its proxy then hangs up, soon after the bolt."""
-    return not Path(release.path).parent.name.endswith(("late", "0.5"))
+    return not Path(release.path).parent.name.endswith(("late", "0.5", "0.6"))
 
 
 def commits(release, cluster, home=None):
@@ -82,10 +82,11 @@ def test_older_clients_neither_commit_nor_delete_even_after_a_restore(cluster, t
         assert bytes(blobs.read_sections([(ref, 0)])[0]) == b"needed"
 
 
-def test_0_5_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads_nothing(
-    idle_cluster, tmp_path, monkeypatch
+@pytest.mark.parametrize(("version", "its_format"), [("0.5", 5), ("0.6", 6)])
+def test_a_release_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads_nothing(
+    idle_cluster, tmp_path, monkeypatch, version, its_format
 ):
-    cluster, old, home = idle_cluster, Release("0.5", tmp_path), idle_cluster.home.path
+    cluster, old, home = idle_cluster, Release(version, tmp_path), idle_cluster.home.path
     (edges := tmp_path / "edges.csv").write_text(
         "src,dst\n" + "".join(f"{n},{n % 7}\n" for n in range(7, 99))
     )
@@ -100,7 +101,7 @@ def test_0_5_is_shut_out_only_once_the_members_have_been_upgraded_and_then_reads
     for name in (node.name for node in cluster.description.nodes if node.name != "catalog-3"):
         cluster.restart(name)
     eventually(cluster.leader)
-    assert commits(old, cluster) and format_of(cluster) == FORMAT - 1
+    assert commits(old, cluster) and format_of(cluster) == its_format
     assert old.command(home, "similar", kind, 1)[0] == 0
     cluster.restart("catalog-3")
     eventually(lambda: format_of(cluster) == FORMAT)

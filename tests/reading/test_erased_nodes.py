@@ -12,7 +12,7 @@ import pytest
 
 import graphquilt
 from graphquilt.home import Home
-from graphquilt.inputs import erased
+from graphquilt.runs import erasures
 from tests.earlier_homes import command
 from tests.following.shop import MARKETS, PRODUCTS, Shop, eventually, hour, nodes_of, purchases
 
@@ -26,9 +26,9 @@ QUIETLY = {"progress": False}
 
 
 def erase(shop: Shop) -> None:
-    with closing(Home(shop.home).catalog()) as catalog:
-        erased.add(catalog, "shopper", pa.array(SHOPPERS))
-        erased.add(catalog, "product", pa.array(GOODS))
+    with closing(Home(shop.home).catalog()) as catalog, closing(Home(shop.home).blobs()) as blobs:
+        erasures.add(catalog, blobs, "shopper", pa.array(SHOPPERS))
+        erasures.add(catalog, blobs, "product", pa.array(GOODS))
 
 
 def with_a_step(tmp_path, home=None) -> Shop:
@@ -79,8 +79,8 @@ def test_no_output_has_them_even_from_a_reader_that_was_open(tmp_path, request, 
         left = nodes_of(run).keys() - GONE
         run.export(tmp_path / "before")
         erase(shop)
-        with closing(Home(shop.home).catalog()) as catalog:
-            erased.add(catalog, "shopper", pa.array([f"never-{number}" for number in range(30_000)]))
+        with closing(Home(shop.home).catalog()) as catalog, closing(Home(shop.home).blobs()) as blobs:
+            erasures.add(catalog, blobs, "shopper", pa.array([f"never-{number}" for number in range(30_000)]))
         assert run.export(tmp_path / "vectors") == len(left)
         assert nodes_in(tmp_path / "vectors") == left
         with pytest.raises(graphquilt.UsageError, match="an erasure"):

@@ -18,9 +18,9 @@ import pytest
 import graphquilt
 from graphquilt import HeldError, UsageError
 from graphquilt.home import Home
-from graphquilt.inputs import erased
 from graphquilt.kernels.keys import Keys
 from graphquilt.published.export import stamps
+from graphquilt.runs import erasures
 from graphquilt.runs.exporting import outputs
 from graphquilt.storage.object_stores import locate
 from tests.earlier_homes import command
@@ -436,10 +436,11 @@ def test_the_table_of_suspects_is_deleted_or_named(shop, then):
 
 
 def test_an_id_is_the_same_as_an_integer_and_as_text_and_only_of_its_type(tmp_path):
-    with closing(Home(tmp_path).catalog()) as catalog:
-        erased.add(catalog, "a", pa.array([17, -3]))
-        found = erased.add(catalog, "a", pa.array(["17", "18", "019", "x", *map(str, range(100, 25_000))]))
-    assert [each.nodes for each in found.erasures] == [2, 10_000, 10_000, 4903]
+    with closing(Home(tmp_path).catalog()) as catalog, closing(Home(tmp_path).blobs()) as blobs:
+        erasures.add(catalog, blobs, "a", pa.array([17, -3]))
+        texts = pa.array(["17", "18", "019", "x", *map(str, range(100, 25_000))])
+        found = erasures.add(catalog, blobs, "a", texts).loaded(blobs)
+    assert [each.nodes for each in found.erasures] == [2, 24_903]
     assert found.among("a", pa.array([17, -3, 18, 19, 24_999])).tolist() == [True, True, True, False, True]
     assert found.among("a", pa.array(["17", "019", "19"], pa.large_string())).tolist() == [True, True, False]
     assert not found.among("b", pa.array([17])).any()

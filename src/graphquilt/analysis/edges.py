@@ -117,7 +117,7 @@ class Edges(NamedTuple):
         tallies = []
         strings = {name for name, kind in self.types.items() if kind.textual}
         with connected(self.home) as (ledger, blobs):
-            erased = Erased.read(ledger.catalog)
+            erased = Erased.read(ledger.catalog, blobs).loaded(blobs)
             for excerpt, columns, tally, *_ in read_rows(
                 self.graph,
                 self.settings,

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 from typer import Argument, Option, echo
 
-from graphquilt.cli.cluster import warn_of_a_weak_layout
+from graphquilt.cli.cluster import carry_erasures_over, warn_of_a_weak_layout
 from graphquilt.cli.options import HomeOption, RunOption, open_ledger
 from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UsageError
 from graphquilt.home import Home
@@ -210,6 +210,7 @@ def adopt(
                 )
         else:
             preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.
+    carry_erasures_over(home)
     if unknown:
         fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
         echo(f"{len(unknown)} space(s) that this catalog does not know {fate}: {', '.join(unknown[:3])}, ...")

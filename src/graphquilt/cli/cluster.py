@@ -11,7 +11,7 @@ from typer import Argument, Option, Typer, echo
 
 from graphquilt import logs
 from graphquilt.cli.options import JsonOption
-from graphquilt.errors import UsageError
+from graphquilt.errors import UnavailableError, UsageError
 from graphquilt.home import Home
 from graphquilt.home.description import DEFAULT_PORT, expand
 from graphquilt.paths import local_path
@@ -127,7 +127,25 @@ def restore(
 
     echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss, say=echo).number}.")
     if accept_loss:
-        echo("Repeat any `graphquilt erase` that is later than the last in `erase --status`.")
+        carry_erasures_over(home)
+
+
+def carry_erasures_over(home: Home) -> None:
+    """After a catalog has begun anew or gone back, take from the stores the erasures that it lacks."""
+    from graphquilt.runs import erasures
+
+    doubt = "the stores have no list of erased nodes, and version 0.6 left none there"
+    try:
+        with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
+            _, unheard = blobs.all_spaces()
+            erased, is_on_the_stores = erasures.gather(catalog, blobs)
+        if is_on_the_stores:
+            echo(f"The list of erased nodes has {len(erased.erasures):,} erasure(s).")
+            doubt = f"{min(unheard)} gave no answer, and may have more of it" if unheard else ""
+    except UnavailableError as error:
+        doubt = str(error)
+    if doubt:
+        echo(f"Repeat any `graphquilt erase` that is later than the last in `erase --status`: {doubt}.")
 
 
 @app.command()

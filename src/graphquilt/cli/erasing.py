@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -53,20 +54,22 @@ def erase(
 
 
 def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_unknown: bool) -> None:
-    from graphquilt.inputs import erased
+    from graphquilt.inputs.erased import Erased
     from graphquilt.progress import say
     from graphquilt.published.filter_rule import are_known
     from graphquilt.published.filters import given_ids, read_ids
+    from graphquilt.runs import erasures
     from graphquilt.runs.exporting.erasures import wait_for_writers
 
     with graphquilt.open(home.location) as run, open_ledger(home) as ledger:
-        before = patiently(partial(erased.Erased.read, ledger.catalog))
+        before = patiently(partial(Erased.read, ledger.catalog, run.blobs))
         kind = run.kind(type)
         ids = read_ids(given_ids(run, file, reading, kind)._replace(may_all_be_unknown=True), say).unique()
         is_known = are_known(run, kind, ids)
         known = int(is_known.sum())
         if known < len(ids) and not allow_unknown:
             _require_understood(run, kind, file, ids.filter(~is_known), before, has_known=bool(known))
+        repeated = int(before.among(type, ids, run.blobs).sum())
     limits = home.config.checks
     if known > max(limits.max_shrink * kind.nodes, limits.ignored_loss):
         raise UsageError(
@@ -74,11 +77,10 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_un
             "max_shrink allows. Nothing was erased, since that cannot be undone. "
             "If it is meant, give it in parts"
         )
-    with open_ledger(home) as ledger:
+    with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         wait_for_writers(ledger.catalog, say)
-        patiently(partial(erased.add, ledger.catalog, type, ids))
+        patiently(partial(erasures.add, ledger.catalog, blobs, type, ids))
     require_noted_end(home)
-    repeated = int(before.among(type, ids).sum())
     echo(f"erased {len(ids) - repeated:,} node(s) of type {type}, and {repeated:,} had been already")
     if unknown := len(ids) - known:
         echo(
@@ -101,14 +103,14 @@ def _require_understood(
     from graphquilt.published.near_ids import near_id
 
     def are_served(ids: "pa.Array") -> "Mask":
-        return are_known(run, kind, ids) & ~erased.among(kind.name, ids)
+        return are_known(run, kind, ids) & ~erased.among(kind.name, ids, run.blobs)
 
     if kind.textual and (near := near_id(run, kind, unknown, are_served)):
         doubt = (
             f"{file} has {near.text[:80]!r}, which is no {kind.name} of the run, though {near.id[:80]!r} is. "
             "Spell each id as the run does, one on a line, or name a table's column by --column id=NAME"
         )
-    elif not (has_known or erased.among(kind.name, unknown).any()):
+    elif not (has_known or erased.among(kind.name, unknown, run.blobs).any()):
         doubt = f"{file} has no {kind.name} of the run, and none that was erased before. Check its ids"
     else:
         return
@@ -122,7 +124,7 @@ def _print_status(home: Home, *, as_json: bool) -> None:
     from graphquilt.runs import erasing
 
     with connected(home) as (ledger, blobs):
-        erased = Erased.read(ledger.catalog)
+        erased = Erased.read(ledger.catalog, blobs)
         holders = list(erasing.holders(home, ledger, blobs)) if erased else []
     reach = [(each, erased.count_at(each.no_ids), erased.count_at(each.no_trace)) for each in holders]
     total = len(erased.erasures)

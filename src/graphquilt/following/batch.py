@@ -87,7 +87,7 @@ class Facts(Frozen):
         if not erased:
             return [(piece, partial(read, at)) for at, piece in enumerate(self.pieces, _FIRST_PIECE)]
         keys, rows = self.read(blobs)
-        is_erased = are_erased(erased, dict(enumerate(self.types)), keys)
+        is_erased = are_erased(blobs, erased, dict(enumerate(self.types)), keys)
         rows = rows.where(is_erased[rows.sources] | is_erased[rows.targets])
         gone = _row_hashes(keys.hashes([kind.name for kind in self.types]), rows, self.relations)
         return [

@@ -242,7 +242,8 @@ class Follower:
 
     def _learn_of_erasures(self) -> None:
         """A new file loses the erased rows. So must those that it is compared with, or a copy looks new."""
-        before, self._erased = self._erased, Erased.read(self._ledger.catalog, self._erased)
+        before = self._erased
+        self._erased = Erased.read(self._ledger.catalog, self._blobs, before).loaded(self._blobs)
         if self._erased.digest != before.digest:
             try:
                 self._know_again()

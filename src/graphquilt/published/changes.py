@@ -111,8 +111,8 @@ class Removals(Frozen):
         """The ids of the nodes that are gone. `types` are by their number in the other run."""
         keys = _keys(blobs, [self.shard], self.added)
         is_gone = _keys(blobs, self.ours, self.added_to_ours).find(_recoded(keys, self.types)) < 0
-        is_gone |= scan.are_erased(hidden, types, keys)
-        is_gone &= ~scan.are_erased(self.unseen, types, keys)
+        is_gone |= scan.are_erased(blobs, hidden, types, keys)
+        is_gone &= ~scan.are_erased(blobs, self.unseen, types, keys)
         for number, kind in types.items():
             gone = np.flatnonzero(is_gone & (keys.types == number))
             for start in range(0, len(gone), scan.BATCH_ROWS):

@@ -135,13 +135,13 @@ def _as_floats(codes: U8) -> pa.Array:
     return pa.FixedSizeListArray.from_arrays(published_vectors(codes).reshape(-1), DIMENSION)
 
 
-def are_erased(erased: Erased, types: Mapping[int, NodeType], keys: Keys) -> Mask:
+def are_erased(blobs: Blobs, erased: Erased, types: Mapping[int, NodeType], keys: Keys) -> Mask:
     """Which of the keys are, among those of these types."""
     found = np.zeros(len(keys), np.bool_)
     for number, kind in types.items():
         if kind.name in erased.types:
             members = np.flatnonzero(keys.types == number)
-            found[members] = erased.among(kind.name, keys.take(members).ids(textual=kind.textual))
+            found[members] = erased.among(kind.name, keys.take(members).ids(textual=kind.textual), blobs)
     return found
 
 
@@ -156,7 +156,7 @@ def batches(
 ) -> Iterator[tuple[NodeType, pa.RecordBatch]]:
     """Yield the source's nodes of these types, given by number, in batches that each hold one type."""
     nodes = list_nodes(blobs, source, formula)
-    chosen = ~are_erased(hidden, types, nodes.keys) & (choose(blobs, nodes) if choose else True)
+    chosen = ~are_erased(blobs, hidden, types, nodes.keys) & (choose(blobs, nodes) if choose else True)
     for number, kind in types.items():
         members = np.flatnonzero((nodes.keys.types == number) & chosen)
         for start in range(0, len(members), BATCH_ROWS):

@@ -26,6 +26,7 @@ Its data is looked after:
 retention          what is deleted, and when; `cancelling` and `keepers` do that for a cancelled run
 unknown            what is kept although the catalog does not know it
 closing            what users who may only read a folder are kept from
+erasures           adding to the list of erased nodes, and carrying it over
 erasing            what may still hold an erased node
 step_audits        whether the steps must be made again
 copies             whether blobs have all their copies, and what is lost

@@ -227,8 +227,8 @@ def _is_there(backup: Holder) -> bool | None:
 def note_backup(home: Home, place: str, *, is_sealed: bool) -> None:
     """Until it is sealed, it may get anything that the home has or gains. Then it is judged by itself."""
     backup = Holder(kind="backup", name=place, goes=_BY_HAND, around=stamps.around(place))
-    with closing(home.existing_catalog()) as catalog:
-        if is_sealed and (erased := Erased.read(catalog)) and (copied := _in_a_backup(place)):
+    with closing(home.existing_catalog()) as catalog, closing(home.blobs()) as blobs:
+        if is_sealed and (erased := Erased.read(catalog, blobs)) and (copied := _in_a_backup(place)):
             no_ids = min((each.no_ids for each in copied), key=erased.count_at)
             no_trace = min((each.no_trace for each in copied), key=erased.count_at)
             backup = backup.model_copy(update={"no_ids": no_ids, "no_trace": no_trace})

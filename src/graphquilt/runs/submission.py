@@ -26,13 +26,12 @@ from graphquilt.errors import (
     tells_of_a_full_disk,
 )
 from graphquilt.home.config import Config
-from graphquilt.inputs.erased import Erased
 from graphquilt.inputs.files import FileChangedError
 from graphquilt.inputs.snapshot import files_of, fingerprint, snapshot_blobs, take_snapshot
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import LAST_USE, StoredGraphs, is_stored
 from graphquilt.inputs.tables import canonical, location, name_of, tables_of
-from graphquilt.runs import forgetting, promotion, sharing, undated
+from graphquilt.runs import erasures, forgetting, promotion, sharing, undated
 from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
@@ -354,7 +353,7 @@ class Submitter:
         only: _Files | None = None,
     ) -> Snapshot:
         """This may take hours, in which stores may be replaced. So the copies are counted at the end."""
-        erased, current = Erased.read(self._ledger.catalog), self._ledger.current()
+        erased, current = erasures.moved(self._ledger.catalog, self._blobs), self._ledger.current()
         before = current.spec.snapshot.erased if current else ""
         if earlier:  # The list is part of a run's input. Readers hide whatever was erased later.
             erased, before = erased.until(earlier.erased), earlier.erased_before

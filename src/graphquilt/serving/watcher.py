@@ -172,9 +172,10 @@ class RunWatcher(Watcher[Run]):
             if self.run is None and not home.exists():
                 return None
             self._ledger = Ledger(self._connection.enter_context(closing(home.existing_catalog())))
+            self._blobs = self._connection.enter_context(closing(home.blobs()))
             self._connected_to = home.generation, home.cluster
         record = Steps(self._ledger).current()
-        self.erased = Erased.read(self._ledger.catalog, self.erased)
+        self.erased = Erased.read(self._ledger.catalog, self._blobs, self.erased)
         if record is None and self.run:
             raise UnavailableError(f"{home.location} no longer has a current run")
         return Chosen(record, home.generation) if record else None

@@ -42,6 +42,8 @@ OVERLAY = "-overlay"
 """The end of the name of the precious space that holds a night's steps."""
 STEP_INPUT = "-stepped"
 """Likewise for the rows that they took."""
+ERASED_LIST = "erased"
+"""The precious space of the list of erased nodes."""
 
 
 def is_scratch(space: str) -> bool:
@@ -51,7 +53,7 @@ def is_scratch(space: str) -> bool:
 def is_for_readers(space: str) -> bool:
     """Whether it may have a blob that a reader of a run needs. Any other may give rows of the input away."""
     steps = "publish|write_directory|write_manifest|divide"  # Up to 0.4 the last of them wrote the cells.
-    return bool(re.fullmatch(rf"run-[0-9a-f]+((-\d+)?-({steps})(-\d+)?|{OVERLAY})", space))
+    return bool(re.fullmatch(rf"run-[0-9a-f]+((-\d+)?-({steps})(-\d+)?|{OVERLAY})|{ERASED_LIST}", space))
 
 
 def fewest_copies(wanted: int) -> int:

@@ -177,7 +177,8 @@ class Converted:
 
     Implements `Catalog`. It gives each record as it will be once mended, at the revision that it has.
 
-    Until that has been done, `admit` is called before each use, and `upgrade` before each change.
+    Until that has been done, `admit` is called before each use, and `upgrade` before each change. That is
+    also called before the first change in any case, since 0.6 needs no mending and must still be shut out.
     """
 
     def __init__(self, stored: Catalog, *, admit: Callable[[], None], upgrade: Callable[[], object]) -> None:
@@ -189,6 +190,7 @@ class Converted:
     def look_again(self) -> None:
         self._is_mended = False
         self._needs_converting = True
+        self._has_upgraded = False
 
     def get(self, key: str) -> Entry | None:
         if mend := self._mends(key).get(key):
@@ -240,5 +242,6 @@ class Converted:
         return mends
 
     def _before_writing(self) -> None:
-        if self._is_old():
+        if self._is_old() or not self._has_upgraded:
             self._upgrade()
+            self._has_upgraded = True

@@ -206,7 +206,7 @@ def name_nodes(task: Task, job: TableJob, ends: Shuffle[Keys], stock: Shuffle[Ke
         biases=biases if job.options.with_bias else biases * TIE_BREAK,
         has_edges=degrees.relation_counts > 0,
     )
-    is_left = ~are_erased(job.hidden, dict(enumerate(job.types)), keys)
+    is_left = ~are_erased(task.blobs, job.hidden, dict(enumerate(job.types)), keys)
     is_source = (keys.types == job.types.index(job.source)) & is_left
     is_allowed = (keys.types == job.types.index(job.target)) & nodes.has_edges & is_left
     if screen := job.options.screen:

@@ -152,7 +152,7 @@ class File(Frozen):
         for source in self.sources:
             keys = scan.list_nodes(blobs, source, self.formula).keys
             is_ours = np.isin(keys.types, list(self.types))
-            count += int(np.sum(is_ours & ~scan.are_erased(self.hidden, self.types, keys)))
+            count += int(np.sum(is_ours & ~scan.are_erased(blobs, self.hidden, self.types, keys)))
         return count
 
     def chunks(self, blobs: Blobs) -> Iterator[bytes]:

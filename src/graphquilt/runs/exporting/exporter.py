@@ -104,7 +104,7 @@ def write(
     from graphquilt.runs.exporting.writer import Writer  # It loads the compiler, which is slow.
 
     began = time.monotonic()
-    erased = patiently(partial(Erased.read, ledger.catalog))
+    erased = patiently(partial(Erased.read, ledger.catalog, blobs))
     exported = Writer(ledger, blobs, export, run, erased, perform_all).write(may_claim=may_claim, stamp=stamp)
     seconds = round(time.monotonic() - began, 2)
     return {"state": "complete", "reason": None, "progress": None, "seconds": seconds, **exported._asdict()}

@@ -10,7 +10,7 @@ from typing import Final
 from graphquilt.errors import AccessDeniedError, UnavailableError
 from graphquilt.storage.catalog import Catalog, value_of
 
-FORMAT: Final = 6
+FORMAT: Final = 7
 """Raise it whenever the last release could do harm with what this one stores, and see to `generations`."""
 UNSTATED: Final = 4
 """That of every release before 0.5."""

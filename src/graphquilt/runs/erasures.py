@@ -1,0 +1,205 @@
+"""Adding to the list of erased nodes, and carrying it over to a catalog that replaces another.
+
+`inputs.erased` reads it. No segment is ever deleted, so an open reader or a run may go on naming one that has
+been merged, and the stores alone have the whole list.
+"""
+
+import secrets
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import chain
+from typing import Final, NamedTuple, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.inputs.erased import (
+    LAST,
+    OF_0_6,
+    REFS,
+    Described,
+    Erased,
+    Erasure,
+    ListLostError,
+    Segment,
+    digest_after,
+    segments_named,
+)
+from graphquilt.inputs.erased_hashes import ENTRY, Entries, hashes_of, numbered
+from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.formats import ERASED_LIST, HEADER
+
+_IDS_AT_ONCE: Final = 500_000
+_MOST_BYTES: Final = 32 << 20
+"""Of a merged segment. So one command never copies much, and a long list lies on many stores."""
+_MERGED_AT_ONCE: Final = 8
+
+Hashed: TypeAlias = tuple[Erasure, NDArray[np.void]]
+
+
+def add(catalog: Catalog, blobs: Blobs, type: str, ids: pa.Array) -> Erased:
+    """Returns the list with these ids. It is safe to repeat, since none is added twice."""
+    texts, erased = ids.cast(pa.large_string()).unique(), moved(catalog, blobs)
+    for start in range(0, len(texts), _IDS_AT_ONCE):
+        some, is_added = texts[start : start + _IDS_AT_ONCE], False
+        while not is_added and len(some := some.filter(~erased.among(type, some, blobs))):
+            key = erased.erasures[-1].key if erased else secrets.token_hex(16)
+            new = Erasure(type=type, nodes=len(some), time=time.time(), key=key), hashes_of(type, key, some)
+            is_added = _commit(catalog, blobs, erased, _extended(blobs, erased, [new]))
+            erased = moved(catalog, blobs, erased)
+    return erased
+
+
+def moved(catalog: Catalog, blobs: Blobs, known: Erased | None = None) -> Erased:
+    """The list, once any hashes of 0.6 have left the catalog. As any write does, that shuts 0.6 out first."""
+    while (erased := Erased.read(catalog, blobs, known)) and not erased.segments:
+        if _commit(catalog, blobs, erased, _extended(blobs, Erased(), erased.with_hashes(blobs))):
+            catalog.delete_prefix(OF_0_6)
+    return erased
+
+
+def _commit(catalog: Catalog, blobs: Blobs, before: Erased, after: Erased) -> bool:
+    if blobs.secure([each.blob for each in after.segments if each not in before.segments]):
+        raise UnavailableError("a store lost the list of erased nodes as it was written: repeat this")
+    return catalog.commit(expect=before.fence, put={LAST: value_of(after)}) is not None
+
+
+def value_of(erased: Erased) -> bytes:
+    return REFS.dump_json([each.blob for each in erased.segments])
+
+
+def _extended(blobs: Blobs, erased: Erased, new: Iterable[Hashed]) -> Erased:
+    """Writes the segments, and changes no key."""
+    erasures, segments = list(erased.erasures), list(erased.segments)
+    for batch in _in_batches(new):
+        first, pieces = len(erasures), []
+        for erasure, hashes in batch:
+            digest = digest_after(erasures[-1].digest if erasures else "", hashes.tobytes())
+            pieces.append(numbered(hashes, len(erasures)))
+            erasures.append(erasure.model_copy(update={"digest": digest, "hashes": b""}))
+        kept = _not_merged([each.blob.size for each in segments], sum(each.nbytes for each in pieces))
+        pieces[:0] = (Entries.read(blobs, each.blob).rows for each in segments[kept:])
+        first = segments[kept].first if kept < len(segments) else first
+        described = Described(first=first, erasures=tuple(erasures[first:])).model_dump_json().encode()
+        blob = blobs.put_sections(ERASED_LIST, [described, *Entries.of(pieces).in_buckets()])
+        segments[kept:] = [Segment(blob=blob, first=first, end=len(erasures))]
+    return Erased(erasures=tuple(erasures), segments=tuple(segments))
+
+
+def _in_batches(erasures: Iterable[Hashed]) -> Iterator[list[Hashed]]:
+    batch: list[Hashed] = []
+    size = 0
+    for each in erasures:
+        if batch and size + len(each[1]) * ENTRY.itemsize > _MOST_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(each)
+        size += len(each[1]) * ENTRY.itemsize
+    if batch:
+        yield batch
+
+
+def _not_merged(sizes: Sequence[int], new: int) -> int:
+    """How many segments stay as they are. The last ones are merged once so many are of about one size."""
+    kept, total = len(sizes), max(new, 1024)
+    while True:
+        start, merged = kept, total
+        while start and sizes[start - 1] < 4 * total and merged + sizes[start - 1] <= _MOST_BYTES:
+            start -= 1
+            merged += sizes[start]
+        if kept - start < _MERGED_AT_ONCE - 1:
+            return kept
+        kept, total = start, merged
+
+
+class Gathered(NamedTuple):
+    erased: Erased
+    is_on_the_stores: bool
+    """Whether they had any of it. Version 0.6 left nothing there."""
+
+
+def gathered(blobs: Blobs, base: Erased, others: Iterable[Erased] = ()) -> Gathered:
+    """The `base`, with every erasure that it lacks of the `others` and of the segments that can be read.
+
+    A segment whose command was killed before its commit counts too, since somebody asked for that erasure.
+    """
+    stored = list(_stored(blobs))
+    lacking: dict[str, tuple[int, Hashed]] = {}
+    for part in chain(others, stored):
+        if any(not (base.count_at(each.digest) or each.digest in lacking) for each in part.erasures):
+            with suppress(ListLostError):
+                for at, each in enumerate(part.with_hashes(blobs), part.first):
+                    if not base.count_at(each[0].digest):
+                        lacking.setdefault(each[0].digest, (at, each))
+    if not lacking:
+        return Gathered(base, bool(stored))
+    # In this order they get the digests that they had. Two commands may have written the same ids at once.
+    ordered = [each for _, each in sorted(lacking.values(), key=lambda found: (found[0], found[1][0].time))]
+    by_hashes = {hashes.tobytes(): (erasure, hashes) for erasure, hashes in ordered}
+    for _, hashes in base.with_hashes(blobs):
+        by_hashes.pop(hashes.tobytes(), None)
+    new = list(by_hashes.values())
+    if not base.segments:
+        base, new = Erased(), [*base.with_hashes(blobs), *new]
+    return Gathered(_extended(blobs, base, new), bool(stored))
+
+
+def _stored(blobs: Blobs) -> Iterator[Erased]:
+    """Each segment that can be read, as a stretch of some list."""
+    for listed in blobs.contents({ERASED_LIST}):
+        with suppress(BlobLostError):
+            _, width, count, salt = HEADER.unpack_from(blobs.read_whole(listed).data)
+            blob = listed._replace(width=width, count=count, salt=salt)
+            found = Described.model_validate_json(bytes(blobs.read_sections([(blob, 0)])[0]))
+            segment = Segment(blob=blob, first=found.first, end=found.first + len(found.erasures))
+            yield Erased(erasures=found.erasures, first=found.first, segments=(segment,))
+
+
+def gather(catalog: Catalog, blobs: Blobs) -> Gathered:
+    """Give a catalog that has begun anew, or has gone back, the erasures that it lacks."""
+    while True:
+        before = Erased.read(catalog, blobs)
+        found = gathered(blobs, before)
+        if found.erased.digest == before.digest or _commit(catalog, blobs, before, found.erased):
+            return found
+
+
+def carried_over(
+    blobs: Blobs, own: Mapping[str, bytes], replaced_blobs: Blobs, replaced: Mapping[str, bytes]
+) -> bytes | None:
+    """The value of `LAST` for a restored folder or bucket, by its keys and those of what it replaces.
+
+    None if there is no list. Either may be damaged, and so may lack erasures that only its blobs have.
+    """
+    there = {ref.digest for ref in blobs.contents({ERASED_LIST})}
+    for listed in replaced_blobs.contents({ERASED_LIST}):
+        with suppress(BlobLostError):
+            if listed.digest not in there:
+                blobs.put(replaced_blobs.read_whole(listed))
+    lists = [_in_keys(blobs, own)]
+    with suppress(ListLostError):
+        lists.insert(0, _in_keys(blobs, replaced))
+    erased = gathered(blobs, max(lists, key=lambda each: len(each.erasures)), lists).erased
+    if erased and not erased.segments:
+        erased = _extended(blobs, Erased(), erased.with_hashes(blobs))
+    return value_of(erased) if erased else None
+
+
+def _in_keys(blobs: Blobs, values: Mapping[str, bytes]) -> Erased:
+    if refs := segments_named(values.get(LAST)):
+        return Erased.of_segments(blobs, refs)
+    return Erased.of_records(values[key] for key in sorted(values) if key.startswith(OF_0_6))
+
+
+def require_sound(blobs: Blobs, values: Mapping[str, bytes]) -> None:
+    """Read all of the list that a catalog with these keys has."""
+    _in_keys(blobs, values).loaded(blobs)
+
+
+def refs_of(catalog: Catalog) -> list[BlobRef]:
+    """The segments that must be kept sound."""
+    return segments_named(last.value if (last := catalog.get(LAST)) else None)
