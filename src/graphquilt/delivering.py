@@ -36,7 +36,7 @@ def deliver(home: Home, night: RunRecord, say: Callable[[str], None], how: "How"
             fault = f"its output {output.name} is unfinished"
             try:
                 place = place_named(output.to, night.id)
-                if not _is_done(ledger, output, night, place):
+                if not _is_done(home, ledger, output, night, place):
                     write = partial(_write, home, output, night, place, say, how)
                     _begin(records, output, night, place, write, partial(_stop_deposed, home, ledger, place))
                     say(f"wrote the output {output.name} to {place}")
@@ -62,7 +62,7 @@ def warn_of_missing(home: Home, ledger: Ledger, say: Callable[[str], None]) -> N
     """After a rollback, which must not wait for any to be written."""
     if not (night := ledger.current()):
         return
-    listed = nightly.listed(ledger)
+    listed = nightly.listed(home, ledger)
     for output, _ in listed:
         if (output.space, output.state) == (night.space, "outdated") and not latest_of(
             listed, output.name, night
@@ -81,9 +81,9 @@ def why_outdated(home: Home, output: Output) -> str:
     )
 
 
-def _is_done(ledger: Ledger, output: NightlyOutput, night: RunRecord, place: str) -> bool:
+def _is_done(home: Home, ledger: Ledger, output: NightlyOutput, night: RunRecord, place: str) -> bool:
     """What is deleted or outdated is written again only if its night is current again."""
-    listed = patiently(partial(nightly.listed, ledger))
+    listed = patiently(partial(nightly.listed, home, ledger))
     own = {
         each.output.state
         for each in listed

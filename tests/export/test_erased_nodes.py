@@ -14,8 +14,8 @@ import pytest
 import graphquilt
 from graphquilt import GraphquiltError
 from graphquilt.errors import AccessDeniedError
-from graphquilt.inputs import erased
 from graphquilt.published.export.options import ExportOptions
+from graphquilt.runs.erasures import add as add_erased
 from graphquilt.runs.exporting import erasures
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.writer import Writer
@@ -49,7 +49,7 @@ def test_an_export_is_written_again_without_one_who_is_erased_meanwhile(
     fleet, run, place, tmp_path, monkeypatch, by, moment
 ):
     def erase(*_):
-        erased.add(fleet.ledger.catalog, "product", pa.array([7]))
+        add_erased(fleet.ledger.catalog, fleet.blobs, "product", pa.array([7]))
 
     before_the_mark(monkeypatch, place, erase) if moment == "after it" else once_written(monkeypatch, erase)
     if by == "a reader":
@@ -68,7 +68,9 @@ def test_an_export_is_written_again_without_one_who_is_erased_meanwhile(
 def test_an_erasure_of_another_type_costs_no_second_try(fleet, run, place, monkeypatch):
     tries = []
     once_written(
-        monkeypatch, lambda turn: tries.append(erased.add(fleet.ledger.catalog, "term", pa.array(["a"]))), 9
+        monkeypatch,
+        lambda turn: tries.append(add_erased(fleet.ledger.catalog, fleet.blobs, "term", pa.array(["a"]))),
+        9,
     )
     run.export(place, types=["product"])
     assert len(tries) == 1
@@ -77,7 +79,9 @@ def test_an_erasure_of_another_type_costs_no_second_try(fleet, run, place, monke
 def test_a_repeat_that_meets_an_erasure_leaves_the_complete_export_as_it_is(fleet, run, place, monkeypatch):
     run.export(place)
     before = contents(place)
-    once_written(monkeypatch, lambda _: erased.add(fleet.ledger.catalog, "product", pa.array([7])))
+    once_written(
+        monkeypatch, lambda _: add_erased(fleet.ledger.catalog, fleet.blobs, "product", pa.array([7]))
+    )
     with pytest.raises(graphquilt.UsageError, match="erased meanwhile"):
         run.export(place)
     assert contents(place) == before
@@ -112,7 +116,9 @@ def test_frequent_erasures_wait_for_the_second_try(shop, monkeypatch, keys, colu
 
 
 def test_groups_are_found_again(fleet, run, tmp_path, monkeypatch):
-    once_written(monkeypatch, lambda _: erased.add(fleet.ledger.catalog, "product", pa.array([1])))
+    once_written(
+        monkeypatch, lambda _: add_erased(fleet.ledger.catalog, fleet.blobs, "product", pa.array([1]))
+    )
     run.groups("product", seeds=[1, 2], out=tmp_path / "place")
     assert json.loads((tmp_path / "place/_EXPORT").read_text())["erased"]
     assert [each.is_live for each in Outputs(fleet.ledger).listed()] == [True]

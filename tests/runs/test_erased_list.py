@@ -128,7 +128,7 @@ def test_another_homes_backup_brings_its_erasures_too(tmp_path):
         shop.nights(name)
         shop.erase([GONE[at]])
     command(shops[1].home, "backup", tmp_path / "backup")
-    command(shops[0].home, "restore", tmp_path / "backup")
+    assert "Repeat any" in command(shops[0].home, "restore", tmp_path / "backup")
     assert served(shops[0].home) == {GONE[2]}
 
 

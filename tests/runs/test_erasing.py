@@ -276,7 +276,7 @@ def test_a_rollback_and_a_restore_bring_nobody_back_and_all_copies_are_named(sho
     assert not with_traces(shop.home, shop.folder / "clean")
 
     shop.home = shop.folder / "elsewhere"
-    assert "erased nodes is the backup's, as of 20" in command(shop.home, "restore", shop.folder / "after")
+    assert "erased nodes is whole only as of 20" in command(shop.home, "restore", shop.folder / "after")
     shop.nights("d")
     assert shop.degrees() == shop.expected()
 

@@ -69,9 +69,7 @@ def restore(
     root = Home(home.location).storage.root
     echo(f"It now uses {root}. Any other blobs/ in the home may be deleted.")
     if moment := copied.erased_as_of:
-        echo(
-            f"The list of erased nodes is the backup's, as of {moment}. Repeat any later `graphquilt erase`."
-        )
+        echo(f"The list of erased nodes is whole only as of {moment}. Repeat any later `graphquilt erase`.")
 
 
 def _note_backup(home: Home, backup: Home) -> bool:

@@ -87,7 +87,7 @@ def outputs(
         _abandon(home, abandon)
         return
     with open_ledger(Home(home.location, is_reader=True)) as ledger:
-        listed = nightly.listed(ledger)
+        listed = nightly.listed(home, ledger)
         current = ledger.current()
     if latest is not None:
         found = current and latest_of(listed, latest, current)

@@ -168,7 +168,7 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
         if export := exports.request_with(promoted, None):
             stack.callback(patiently(lambda: ledger.hold(run_id)).release)
             announce_export(exports.wait(export), is_published=True)
-            for output, _ in patiently(lambda: nightly.listed(ledger)):
+            for output, _ in patiently(lambda: nightly.listed(home, ledger)):
                 if (output.place, output.space, output.state) == (
                     export.options.place,
                     promoted.space,

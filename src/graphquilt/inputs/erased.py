@@ -1,6 +1,6 @@
 """The home's list of erased nodes. It has keyed hashes and no ids, and only ever grows.
 
-erased-last          the refs of its segments, oldest first: see `erased_hashes`
+erased-last          its `Head`, which names its segments: see `erased_hashes`
 erased/NUMBER-TOKEN  an `Erasure` of 0.6, with its hashes, until `runs.erasures` has moved them
 
 A *digest* names the list as it once was. Whatever was made under one is free of the erasures up to it.
@@ -17,7 +17,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
-from pydantic import ConfigDict, TypeAdapter
+from pydantic import ConfigDict
 
 from graphquilt.errors import BlobLostError, UnavailableError
 from graphquilt.inputs.erased_hashes import (
@@ -31,13 +31,12 @@ from graphquilt.inputs.erased_hashes import (
 )
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import ABSENT, Catalog, Entry
+from graphquilt.storage.catalog import ABSENT, Catalog, Entry, value_of
 
 ERASED: Final = "erased"
 """A restore takes the keys that begin so from the catalog that it replaces."""
 LAST: Final = f"{ERASED}-last"
 OF_0_6: Final = f"{ERASED}/"
-REFS: Final = TypeAdapter(list[BlobRef])
 _READ_WHOLE_BYTES: Final = 1 << 20
 
 
@@ -72,9 +71,23 @@ def digest_after(digest: str, hashes: bytes) -> str:
     return hashlib.sha256(digest.encode() + hashes).hexdigest()[:32]
 
 
-def segments_named(last: bytes | None) -> list[BlobRef]:
-    """By the value of `LAST`. Version 0.6 had the name of a key there."""
-    return REFS.validate_json(last) if last and not last.startswith(OF_0_6.encode()) else []
+class Head(Frozen):
+    digest: str = ""
+    segments: tuple[BlobRef, ...] = ()
+    """Oldest first."""
+
+    @classmethod
+    def of(cls, last: bytes | None) -> Self:
+        """By the value of `LAST`. Version 0.6 had the name of a key there."""
+        return cls.model_validate_json(last) if last and not last.startswith(OF_0_6.encode()) else cls()
+
+
+def digest_now(catalog: Catalog) -> str:
+    return Head.of(value_of(catalog, LAST)).digest or _in_the_catalog(catalog).digest
+
+
+def _in_the_catalog(catalog: Catalog) -> "Erased":
+    return Erased.of_records(entry.value for _, entry in sorted(catalog.scan(OF_0_6).items()))
 
 
 class Erased(Frozen):
@@ -90,23 +103,23 @@ class Erased(Frozen):
     _buckets_read: int = 0
 
     @classmethod
-    def read(cls, catalog: Catalog, blobs: Blobs, known: Self | None = None) -> Self:
+    def read(cls, catalog: Catalog, blobs: Blobs, known: "Erased | None" = None) -> "Erased":
         """What is `known` from the same catalog is returned if it still holds, or else is not read again."""
         while True:
             last = catalog.get(LAST)
             if known is not None and known._read_at == last:
                 return known
-            if not last or (refs := segments_named(last.value)):
+            if not last or (refs := Head.of(last.value).segments):
                 found = cls.of_segments(blobs, refs, known) if last else cls()
             else:
-                found = cls.of_records(entry.value for _, entry in sorted(catalog.scan(OF_0_6).items()))
+                found = _in_the_catalog(catalog)
                 if catalog.get(LAST) != last:  # They may have been moved meanwhile.
                     continue
             found._read_at = last
             return found
 
     @classmethod
-    def of_segments(cls, blobs: Blobs, refs: Sequence[BlobRef], known: Self | None = None) -> Self:
+    def of_segments(cls, blobs: Blobs, refs: Sequence[BlobRef], known: "Erased | None" = None) -> Self:
         pairs = zip(known.segments if known else (), refs, strict=False)
         segments = [segment for segment, _ in takewhile(lambda pair: pair[0].blob == pair[1], pairs)]
         erasures = list(known.erasures[: segments[-1].end]) if known and segments else []

@@ -82,7 +82,8 @@ class Entries:
         """The tags must be in order."""
         starts, ends = np.searchsorted(self.tags, tags), np.searchsorted(self.tags, tags, "right")
         counts = ends - starts
-        return self.rows.take(np.repeat(ends - counts.cumsum(), counts) + np.arange(counts.sum()))
+        places: NDArray[np.intp] = np.repeat(ends - counts.cumsum(), counts) + np.arange(counts.sum())
+        return self.rows[places]
 
 
 def slots_of(all_entries: Sequence[Entries]) -> NDArray[np.bool_]:

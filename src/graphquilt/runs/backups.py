@@ -27,7 +27,7 @@ from graphquilt.errors import (
     UsageError,
 )
 from graphquilt.home import SETTINGS_FILE, Home
-from graphquilt.runs import sharing, unknown
+from graphquilt.runs import erasures, sharing, unknown
 from graphquilt.runs.access import Access
 from graphquilt.runs.closing import close_to_readers
 from graphquilt.runs.copies import Inventory, name_of
@@ -53,6 +53,7 @@ from graphquilt.storage.catalog.ownership import IDENTITY_KEY
 TRIES: Final = 3
 _BLOBS_AT_ONCE: Final = 8
 _DIGEST_LENGTH: Final = 64
+_ORIGIN_KEY: Final = "copied-from"
 _LACKED_KEY: Final = "lacked-when-copied"
 
 Excused: TypeAlias = Callable[[Ledger, list[BlobRef]], set[str]]
@@ -146,10 +147,8 @@ def restore(
         say(found)
     home.storage.make_top()
     earlier = generations.lineage(home.top())
-    erased_as_of = _time(state.changed or state.written or 0)
-    with suppress(GraphquiltError):
-        _read_catalog(Home(home.location, generation=earlier[-1]))
-        erased_as_of = ""
+    has_all_erasures = _is_the_whole_original(Home(home.location, generation=earlier[-1]), state)
+    erased_as_of = "" if has_all_erasures else _time(state.changed or state.written or 0)
     copied = _copy_and_switch(
         backup, home, earlier, _never_copied, allow_missing=allow_missing, is_sealed=not doubt
     )
@@ -158,6 +157,17 @@ def restore(
         restores.after_the_switch(restored, catalog)
         restored.storage.record_the_notes_time()
     return copied._replace(erased_as_of=erased_as_of)
+
+
+def _is_the_whole_original(home: Home, copy: State) -> bool:
+    """Only then does the home know of every erasure since the copy was made."""
+    with suppress(GraphquiltError):
+        values = {key: entry.value for key, entry in _read_catalog(home).entries.items()}
+        home.storage.require_whole()
+        erasures.require_sound(home.storage.blobs(), values)
+        origins = {copy.entries[key].value for key in (IDENTITY_KEY, _ORIGIN_KEY) if key in copy.entries}
+        return values.get(IDENTITY_KEY) in origins
+    return False
 
 
 def _how_far_it_goes(copy: Home, state: State) -> str:
@@ -238,6 +248,7 @@ def _copy(
     log = target.storage.new_log()
     log.prepare()
     access = Access(target, replaced)
+    restores.before_the_switch(state, copies, replaced)
     access.give_to_writers()
     copies = target.storage.blobs(lambda: identity)
     with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
@@ -267,10 +278,10 @@ def _copy(
     state.entries.pop(_LACKED_KEY, None)
     if lacked := sorted(missing - needed - spoilt):
         state.entries[_LACKED_KEY] = Entry(" ".join(lacked).encode(), state.revision)
+    restores.before_the_switch(state, copies, replaced)
     access.give_to_writers()
     close_to_readers(ledger, copies)
     access.let_readers_in()
-    restores.before_the_switch(state, replaced)
     log.begin_with(state)
     current = Steps(ledger).current()
     return Copied(current.id if current else None, len(sound), len(missing), target.generation, state)
@@ -336,6 +347,8 @@ def _fresh_start(state: State) -> State:
     """Whoever held a lease, or acts for the old identity, has no part in the copy."""
     revision = state.revision + 1
     entries = {key: entry for key, entry in state.entries.items() if key not in state.lease_of}
+    if origin := entries.get(IDENTITY_KEY):
+        entries[_ORIGIN_KEY] = Entry(origin.value, revision)
     entries[IDENTITY_KEY] = Entry(secrets.token_hex(8).encode(), revision)
     nonce = secrets.token_hex(8)
     return State(revision=revision, nonce=nonce, log=nonce, entries=entries, changed=state.changed)

@@ -15,6 +15,7 @@ from typing import Final, NamedTuple, cast
 
 from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobMissedError, GraphquiltError, UsageError
+from graphquilt.inputs.erased import LAST, Head
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
@@ -24,7 +25,7 @@ from graphquilt.runs.exporting.records import Exports
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import SPACE_PREFIX, RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
-from graphquilt.storage.catalog import Catalog, given_up
+from graphquilt.storage.catalog import Catalog, given_up, value_of
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, fewest_copies
 from graphquilt.storage.kinds import Maker, can_be_remade, copies_wanted, maker_of
 
@@ -427,6 +428,7 @@ class Inventory:
         self._lists = lists
         if with_caches:
             refs += self._what_is_left(set(cached).difference(refs), indexes)
+        refs += Head.of(value_of(self._ledger.catalog, LAST)).segments
         graphs = StoredGraphs(self._ledger.catalog, self._blobs)
         for url in graphs.urls():
             refs += graphs.blobs(url)

@@ -101,7 +101,7 @@ def _scratch(home: Home, ledger: Ledger, blobs: Blobs) -> Iterator[Holder]:
 def _outputs(home: Home, ledger: Ledger) -> Iterator[Holder]:
     named, owner = nightly.by_place(ledger), owners.owner(home, ledger.catalog)
     keeps = {each.name: each.keep for each in home.config.output}
-    listed = [each for each, _ in nightly.listed(ledger) if each.state != "waiting"]
+    listed = [each for each, _ in nightly.listed(home, ledger) if each.state != "waiting"]
     outputs = [each for each in listed if each.state != "replaced"]
     claims = grouped((each.place, each) for each in outputs if each.claimed and each.state != "deleted")
     earlier = [each for each in listed if each.state == "replaced"] + [

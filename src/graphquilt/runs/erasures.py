@@ -15,21 +15,20 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from graphquilt.errors import BlobLostError, UnavailableError
+from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
 from graphquilt.inputs.erased import (
     LAST,
     OF_0_6,
-    REFS,
     Described,
     Erased,
     Erasure,
+    Head,
     ListLostError,
     Segment,
     digest_after,
-    segments_named,
 )
 from graphquilt.inputs.erased_hashes import ENTRY, Entries, hashes_of, numbered
-from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import Catalog
 from graphquilt.storage.formats import ERASED_LIST, HEADER
 
@@ -65,11 +64,15 @@ def moved(catalog: Catalog, blobs: Blobs, known: Erased | None = None) -> Erased
 def _commit(catalog: Catalog, blobs: Blobs, before: Erased, after: Erased) -> bool:
     if blobs.secure([each.blob for each in after.segments if each not in before.segments]):
         raise UnavailableError("a store lost the list of erased nodes as it was written: repeat this")
-    return catalog.commit(expect=before.fence, put={LAST: value_of(after)}) is not None
+    return catalog.commit(expect=before.fence, put={LAST: _head_of(after)}) is not None
 
 
-def value_of(erased: Erased) -> bytes:
-    return REFS.dump_json([each.blob for each in erased.segments])
+def _head_of(erased: Erased) -> bytes:
+    return (
+        Head(digest=erased.digest, segments=tuple(each.blob for each in erased.segments))
+        .model_dump_json()
+        .encode()
+    )
 
 
 def _extended(blobs: Blobs, erased: Erased, new: Iterable[Hashed]) -> Erased:
@@ -159,11 +162,11 @@ def _stored(blobs: Blobs) -> Iterator[Erased]:
             yield Erased(erasures=found.erasures, first=found.first, segments=(segment,))
 
 
-def gather(catalog: Catalog, blobs: Blobs) -> Gathered:
+def gather(catalog: Catalog, blobs: Blobs, others: Sequence[Erased] = ()) -> Gathered:
     """Give a catalog that has begun anew, or has gone back, the erasures that it lacks."""
     while True:
         before = Erased.read(catalog, blobs)
-        found = gathered(blobs, before)
+        found = gathered(blobs, before, others)
         if found.erased.digest == before.digest or _commit(catalog, blobs, before, found.erased):
             return found
 
@@ -175,31 +178,32 @@ def carried_over(
 
     None if there is no list. Either may be damaged, and so may lack erasures that only its blobs have.
     """
-    there = {ref.digest for ref in blobs.contents({ERASED_LIST})}
-    for listed in replaced_blobs.contents({ERASED_LIST}):
-        with suppress(BlobLostError):
-            if listed.digest not in there:
-                blobs.put(replaced_blobs.read_whole(listed))
+    copy_segments(replaced_blobs, blobs)
     lists = [_in_keys(blobs, own)]
     with suppress(ListLostError):
         lists.insert(0, _in_keys(blobs, replaced))
     erased = gathered(blobs, max(lists, key=lambda each: len(each.erasures)), lists).erased
     if erased and not erased.segments:
         erased = _extended(blobs, Erased(), erased.with_hashes(blobs))
-    return value_of(erased) if erased else None
+    return _head_of(erased) if erased else None
+
+
+def copy_segments(source: Blobs, target: Blobs) -> None:
+    """Those that are sound."""
+    there = {ref.digest for ref in target.contents({ERASED_LIST})}
+    for listed in source.contents({ERASED_LIST}):
+        with suppress(BlobMissedError):
+            if listed.digest not in there:
+                target.put(source.read_whole(listed))
 
 
 def _in_keys(blobs: Blobs, values: Mapping[str, bytes]) -> Erased:
-    if refs := segments_named(values.get(LAST)):
+    if refs := Head.of(values.get(LAST)).segments:
         return Erased.of_segments(blobs, refs)
     return Erased.of_records(values[key] for key in sorted(values) if key.startswith(OF_0_6))
 
 
 def require_sound(blobs: Blobs, values: Mapping[str, bytes]) -> None:
     """Read all of the list that a catalog with these keys has."""
-    _in_keys(blobs, values).loaded(blobs)
-
-
-def refs_of(catalog: Catalog) -> list[BlobRef]:
-    """The segments that must be kept sound."""
-    return segments_named(last.value if (last := catalog.get(LAST)) else None)
+    for _ in _in_keys(blobs, values).with_hashes(blobs):
+        pass

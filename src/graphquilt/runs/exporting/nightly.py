@@ -8,7 +8,7 @@ deleted, and what is half deleted is never live.
 
 import math
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import dropwhile
 from typing import Final, NamedTuple
 
@@ -18,6 +18,7 @@ from graphquilt import children
 from graphquilt.crashpoints import crash_point
 from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
+from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import Kind
 from graphquilt.runs.exporting import owners
@@ -68,7 +69,7 @@ class _Stored(NamedTuple):
     revision: int
 
 
-def listed(ledger: Ledger) -> list[Listed]:
+def listed(home: Home, ledger: Ledger) -> list[Listed]:
     """Like `Outputs.listed`, under these names, and with those that no writer has begun."""
     wanted = by_place(ledger)
     outputs = Outputs(ledger)
@@ -80,7 +81,12 @@ def listed(ledger: Ledger) -> list[Listed]:
         rows.append(Listed(output, run))
     begun = {(each.output.place, each.output.space) for each in found}
     rows += (Listed(each, runs.get(each.space)) for key, each in wanted.items() if key not in begun)
-    return with_the_outdated(rows, ledger.catalog)
+
+    def erased_now() -> Erased:
+        with closing(home.blobs()) as blobs:
+            return Erased.read(ledger.catalog, blobs)
+
+    return with_the_outdated(rows, erased_now)
 
 
 def by_place(ledger: Ledger) -> dict[tuple[str, str], Named]:
@@ -98,6 +104,7 @@ def _all(ledger: Ledger) -> dict[str, _Stored]:
 
 class Nightly:
     def __init__(self, home: Home, ledger: Ledger) -> None:
+        self._home = home
         self._ledger = ledger
         self._catalog = ledger.catalog
         self._owner = owners.own(home, ledger.catalog)
@@ -151,7 +158,9 @@ class Nightly:
 
     def make_room(self, place: str, run: RunRecord) -> None:
         """Delete what the place has of an earlier run with that ID, which a restore has left."""
-        left = {output.space for output, of in listed(self._ledger) if output.is_left(of)} - {run.space}
+        left = {output.space for output, of in listed(self._home, self._ledger) if output.is_left(of)} - {
+            run.space
+        }
         for key, stored in _all(self._ledger).items():
             if (stored.named.place, stored.named.owner) == (
                 place,
@@ -162,7 +171,11 @@ class Nightly:
     def clear(self, place: str, run: RunRecord) -> bool:
         """Delete what an unfinished or outdated try of ours has left. Returns whether the place had that."""
         stored = _all(self._ledger).get(key := nightly_key(run.space, place))
-        there = [each for each, _ in listed(self._ledger) if each.place == place and each.state != "waiting"]
+        there = [
+            each
+            for each, _ in listed(self._home, self._ledger)
+            if each.place == place and each.state != "waiting"
+        ]
         is_ours = stored is not None and stored.named.owner == self._owner
         if not is_ours and any(each.state == "outdated" for each in there):
             raise UsageError(f"{place} is outdated, but is not shown to be this home's: delete it yourself")
@@ -180,7 +193,9 @@ class Nightly:
         """Delete all that are older than the last so many live ones."""
         current, pointer = self._ledger.pointer()
         named = {key: stored for key, stored in _all(self._ledger).items() if stored.named.name == name}
-        live = {(each.output.place, each.output.space) for each in listed(self._ledger) if each.stands}
+        live = {
+            (each.output.place, each.output.space) for each in listed(self._home, self._ledger) if each.stands
+        }
         orders = sorted({each.order for each, _ in named.values() if (each.place, each.space) in live})
         oldest = orders[-keep] if len(orders) >= keep else -math.inf
         old = {

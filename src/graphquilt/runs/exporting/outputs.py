@@ -9,7 +9,7 @@ deliveries/SPACE/HASH what versions 0.4 and 0.5 kept of a writer that might stil
 import socket
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Final, Literal, NamedTuple, Self, TypeAlias
 
@@ -17,7 +17,7 @@ from pydantic import Field, ValidationError
 
 from graphquilt import children
 from graphquilt.errors import GraphquiltError, UnavailableError, UsageError
-from graphquilt.inputs.erased import ERASED, Erased
+from graphquilt.inputs.erased import ERASED, Erased, digest_now
 from graphquilt.published.export import places, removal, stamps
 from graphquilt.published.export.options import ExportOptions, Kind
 from graphquilt.published.export.stamps import Stamp
@@ -25,7 +25,7 @@ from graphquilt.runs.exporting.records import ExportRecord, Exports, hashed
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.records import RunRecord, Step
 from graphquilt.settings import Frozen
-from graphquilt.storage.catalog import ABSENT, Catalog
+from graphquilt.storage.catalog import ABSENT
 from graphquilt.storage.catalog.versions import MENDED
 from graphquilt.storage.object_stores import is_object_url
 from graphquilt.upgrade.records import ECHO
@@ -205,14 +205,14 @@ class Listed(NamedTuple):
         return self.stands and self.output.state == "complete"
 
 
-def with_the_outdated(listed: list[Listed], catalog: Catalog) -> list[Listed]:
+def with_the_outdated(listed: list[Listed], erased_now: Callable[[], Erased]) -> list[Listed]:
     """Once a loader may have dropped an erased node, it is offered nothing that would bring that back.
 
     A loader goes by one name, and may go to any other once a rollback or a restore has left its run.
     """
     if len({each.output.obeyed for each in listed}) < 2:
         return listed
-    erased, dropped = Erased.read(catalog), Counter[str]()
+    erased, dropped = erased_now(), Counter[str]()
 
     def feed(output: Output) -> str:
         return "vectors" if output.name == "changes" else output.name
@@ -317,7 +317,7 @@ class Outputs:
 
     def is_up_to_date(self, output: Output) -> bool:
         """Whether nothing has been erased since it was begun."""
-        return Erased.read(self._catalog).digest == output.obeyed
+        return digest_now(self._catalog) == output.obeyed
 
     def as_meant(self, export: ExportRecord, *, is_rolled_back: bool) -> ExportRecord:
         """Whoever opens a run that has been rolled back means that one, and a reader stays on its vectors.

@@ -4,21 +4,24 @@ writers-of/GENERATION  the revision up to which we have the records of a generat
 """
 
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Final, TypeVar
 
 from pydantic import ValidationError
 
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
-from graphquilt.inputs.erased import ERASED
+from graphquilt.inputs.erased import ERASED, LAST, OF_0_6, Erased
+from graphquilt.runs import erasures
 from graphquilt.runs.exporting.outputs import NIGHTLY, OF_WRITERS, OUTPUTS, Output, output_key
 from graphquilt.runs.exporting.records import EXPORTS, OPEN, ExportRecord
 from graphquilt.runs.ledger import line_key, run_key
 from graphquilt.runs.records import Line, RunRecord
 from graphquilt.settings import Frozen
+from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import ABSENT, Catalog, Entry
 from graphquilt.storage.catalog.commit_log import State
+from graphquilt.storage.formats import ERASED_LIST
 
 Record = TypeVar("Record", bound=Frozen)
 
@@ -96,7 +99,7 @@ def _parsed(values: Mapping[str, bytes], prefix: str, model: type[Record]) -> di
     return found
 
 
-def before_the_switch(copy: State, replaced: Home) -> None:
+def before_the_switch(copy: State, blobs: Blobs, replaced: Home) -> None:
     """Give the copy of a folder's or a bucket's catalog the records of the one that it is to replace."""
     for key in [key for key in copy.entries if key.startswith(_REPLACED)]:
         del copy.entries[key]
@@ -113,20 +116,32 @@ def before_the_switch(copy: State, replaced: Home) -> None:
             taken[note] = str(last.revision).encode()
     taken |= settled(own, theirs)
     taken |= in_a_copy(own | taken, "the home was copied by a backup or a restore")
+    earlier_blobs = replaced.storage.blobs()
+    if LAST in theirs or ERASED_LIST in earlier_blobs.spaces():
+        for keys in (copy.entries, taken):
+            for key in [key for key in keys if key.startswith((LAST, OF_0_6))]:
+                del keys[key]
+        if head := erasures.carried_over(blobs, own, earlier_blobs, theirs):
+            taken[LAST] = head
     copy.entries |= {key: Entry(value, copy.revision) for key, value in taken.items()}
 
 
 def after_the_switch(home: Home, catalog: Catalog) -> None:
     """Take what writers recorded just before the switch. A rollback does too, as a restore may be killed."""
     for note, known in catalog.scan(_REPLACED).items():
-        late = {}
+        late, replaced = {}, Home(home.location, generation=note.removeprefix(_REPLACED)).storage
         with suppress(GraphquiltError):  # It may be damaged, which must stop neither command.
-            last = Home(home.location, generation=note.removeprefix(_REPLACED)).storage.peek_when_fenced()
+            last = replaced.peek_when_fenced()
             late = {
                 key: entry.value
                 for key, entry in last.entries.items()
                 if key.startswith(OUTLASTING) and entry.revision > int(known.value)
             }
+        if late.pop(LAST, None):
+            records = [late.pop(key) for key in sorted(late) if key.startswith(OF_0_6)]
+            with closing(home.blobs()) as blobs:
+                erasures.copy_segments(replaced.blobs(), blobs)
+                erasures.gather(catalog, blobs, [Erased.of_records(records)])
         if late:
             late |= settled({key: entry.value for key, entry in catalog.scan(OUTPUTS).items()}, late)
             catalog.commit(expect={note: known.revision}, put=late | in_doubt(late), delete=[note])

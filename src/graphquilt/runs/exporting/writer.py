@@ -19,7 +19,7 @@ from graphquilt.crashpoints import crash_point
 from graphquilt.errors import (
     GraphquiltError,
 )
-from graphquilt.inputs.erased import Erased
+from graphquilt.inputs.erased import Erased, ListLostError, digest_now
 from graphquilt.published.export import formats, stamps
 from graphquilt.published.export.options import TableReport
 from graphquilt.published.export.places import SUCCESS, Claim
@@ -239,7 +239,13 @@ class Writer:
         """Likewise. The groups that are found among suspects answer for those."""
         if self._export.options.is_for_suspects:
             return {}
-        self._erased_now = Erased.read((ledger or self._ledger).catalog, self._erased_now)
+        catalog = (ledger or self._ledger).catalog
+        try:
+            self._erased_now = Erased.read(catalog, self._blobs, self._erased_now)
+        except ListLostError as error:  # After a restore, the list goes on in other blobs than ours.
+            if digest_now(catalog) == self._erased.digest:
+                raise
+            raise ErasedMeanwhileError from error
         table = self._claim.table
         types = (table.type, table.among) if table else self._claim.types
         erased = self._erased_now.since(self._erased.digest).types
