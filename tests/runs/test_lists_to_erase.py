@@ -88,3 +88,30 @@ def test_a_flag_says_that_such_ids_are_meant_and_excuses_no_later_file(erase):
         erase(UUID.upper())
     erase(UUID)
     assert "1 had been already" in erase(UUID.upper())
+
+
+def test_a_header_that_was_erased_with_one_file_excuses_no_other(erase):
+    erase("customer_id\nfirst")
+    with pytest.raises(UsageError, match="no shopper of the run"):
+        erase("customer_id\nann@mail.example\nbob@mail.example")
+
+
+def test_nodes_of_a_step_are_compared_too_and_a_rightly_erased_twin_is_no_doubt(tmp_path):
+    def land(name: str, people: list[str], **options) -> None:
+        rows = [(who, (at + step) % 30) for at, who in enumerate(people) for step in range(3)]
+        pd.DataFrame(rows, columns=["src", "dst"]).to_parquet(lake / f"{name}.parquet")
+        table = graphquilt.Table(lake, src_type="shopper", dst_type="product")
+        graphquilt.embed(table, tmp_path / "home", progress=False, **options).close()
+
+    def erase(*ids: str) -> str:
+        (tmp_path / "ids.txt").write_text("\n".join(ids) + "\n")
+        return command(tmp_path / "home", "erase", "shopper", "--ids", tmp_path / "ids.txt")
+
+    (lake := tmp_path / "lake").mkdir()
+    land("night", ["xAb", "xAB", *(f"other-{number}" for number in range(200))])
+    land("step", ["Ann.Lee"], incremental=True)
+    with pytest.raises(UsageError, match="though 'Ann"):
+        erase("other-1", "ann.lee")
+    erase("xAb")
+    land("next", ["late"])
+    assert "erased 1 node(s)" in erase("xAb", "other-2")

@@ -79,7 +79,7 @@ def _erase(home: Home, type: str, file: str, reading: InputSettings, *, allow_un
         )
     with open_ledger(home) as ledger, closing(home.blobs()) as blobs:
         wait_for_writers(ledger.catalog, say)
-        patiently(partial(erasures.add, ledger.catalog, blobs, type, ids))
+        patiently(partial(erasures.add, ledger.catalog, blobs, type, ids, is_understood=not allow_unknown))
     require_noted_end(home)
     echo(f"erased {len(ids) - repeated:,} node(s) of type {type}, and {repeated:,} had been already")
     if unknown := len(ids) - known:
@@ -105,12 +105,16 @@ def _require_understood(
     def are_served(ids: "pa.Array") -> "Mask":
         return are_known(run, kind, ids) & ~erased.among(kind.name, ids, run.blobs)
 
-    if kind.textual and (near := near_id(run, kind, unknown, are_served)):
+    doubted = [each.digest for each in erased.erasures if not each.is_understood]
+    is_settled = erased.since(doubted[-1] if doubted else "").among(kind.name, unknown, run.blobs)
+    were_erased = erased.among(kind.name, unknown, run.blobs)
+    is_a_repeat = were_erased.all() or were_erased[1:].any()  # The first may be a header, erased with them.
+    if kind.textual and (near := near_id(run, kind, unknown.filter(~is_settled), are_served)):
         doubt = (
             f"{file} has {near.text[:80]!r}, which is no {kind.name} of the run, though {near.id[:80]!r} is. "
             "Spell each id as the run does, one on a line, or name a table's column by --column id=NAME"
         )
-    elif not (has_known or erased.among(kind.name, unknown, run.blobs).any()):
+    elif not (has_known or is_a_repeat):
         doubt = f"{file} has no {kind.name} of the run, and none that was erased before. Check its ids"
     else:
         return

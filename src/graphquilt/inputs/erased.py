@@ -47,6 +47,8 @@ class Erasure(Frozen):
     nodes: int
     time: float
     key: str
+    is_understood: bool = False
+    """Whether none of its ids could have been meant for another node that was served."""
     digest: str = ""
     """That of the list up to it."""
     hashes: bytes = b""

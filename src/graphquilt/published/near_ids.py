@@ -8,9 +8,11 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from graphquilt.kernels.columns import Mask
+from graphquilt.kernels.keys import Keys
 from graphquilt.published.directory import read_shard
-from graphquilt.published.format import NodeType
+from graphquilt.published.format import BiasFormula, NodeType
 from graphquilt.published.lookup import Published
+from graphquilt.published.scan import list_nodes, stretches_of
 
 _BETWEEN_FIELDS: Final = r"[,;|#:=<>()\s\x01\p{Z}]+", r"\s*[,;|#\t\x01]\s*"
 """An id may itself have spaces or colons."""
@@ -51,11 +53,17 @@ def _guesses(run: Published, kind: NodeType, texts: pa.Array) -> Iterator[tuple[
         yield differing, spelled.take(differing)
     if sum(each.nodes for each in run.manifest.types) <= _MOST_NODES_COMPARED:
         gists = _gist(bare)
-        for number, shard in enumerate(run.manifest.shards):
-            keys = read_shard(run.blobs, shard, number).keys
+        for keys in _all_keys(run):
             ids = keys.take(np.flatnonzero(keys.types == run.manifest.types.index(kind))).ids(textual=True)
             places = pc.index_in(_gist(_bare(ids := ids.cast(texts.type))), gists)
             yield places.drop_null().to_numpy(), ids.filter(places.is_valid())
+
+
+def _all_keys(run: Published) -> Iterator[Keys]:
+    for number, shard in enumerate(run.manifest.shards):
+        yield read_shard(run.blobs, shard, number).keys
+    for stretch in stretches_of(run.manifest):
+        yield list_nodes(run.blobs, stretch, BiasFormula.of(run.manifest, None)).keys
 
 
 def _bare(texts: pa.Array) -> pa.Array:

@@ -40,14 +40,17 @@ _MERGED_AT_ONCE: Final = 8
 Hashed: TypeAlias = tuple[Erasure, NDArray[np.void]]
 
 
-def add(catalog: Catalog, blobs: Blobs, type: str, ids: pa.Array) -> Erased:
+def add(catalog: Catalog, blobs: Blobs, type: str, ids: pa.Array, *, is_understood: bool = False) -> Erased:
     """Returns the list with these ids. It is safe to repeat, since none is added twice."""
     texts, erased = ids.cast(pa.large_string()).unique(), moved(catalog, blobs)
     for start in range(0, len(texts), _IDS_AT_ONCE):
         some, is_added = texts[start : start + _IDS_AT_ONCE], False
         while not is_added and len(some := some.filter(~erased.among(type, some, blobs))):
             key = erased.erasures[-1].key if erased else secrets.token_hex(16)
-            new = Erasure(type=type, nodes=len(some), time=time.time(), key=key), hashes_of(type, key, some)
+            erasure = Erasure(
+                type=type, nodes=len(some), time=time.time(), key=key, is_understood=is_understood
+            )
+            new = erasure, hashes_of(type, key, some)
             is_added = _commit(catalog, blobs, erased, _extended(blobs, erased, [new]))
             erased = moved(catalog, blobs, erased)
     return erased
