@@ -153,3 +153,16 @@ def test_a_reader_that_is_open_learns_of_an_erasure_by_itself(shop, monkeypatch,
             command(shop.home, "restore", shop.folder / "backup")
         shop.erase()
         eventually(lambda: not run.find("shopper", GONE).known.any())
+
+
+def test_no_skipped_row_is_quoted_once_anything_is_erased(tmp_path):
+    rows = "".join(f"person-{number % 50},{number % 23}\n" for number in range(900))
+    (orders := tmp_path / "orders.csv").write_text(f"src,dst\n{rows}{GONE[0]},1\n{GONE[0]}\n{rows}")
+    night = "run", orders, "--default", "src_type=shopper", "--default", "dst_type=item", "--max-bad-rows", 5
+    command(home := tmp_path / "home", *night)
+    assert GONE[0] in command(home, "status")
+    (ids := tmp_path / "ids.txt").write_text(GONE[0])
+    command(home, "erase", "shopper", "--ids", ids)
+    command(home, *night)
+    assert "orders.csv" in (said := command(home, "status"))
+    assert GONE[0] not in said

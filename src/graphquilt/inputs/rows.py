@@ -144,6 +144,8 @@ def checked_rows(
         with as_bad_input(name, field.name):
             columns[column] = values.finished(usable[column] if kept.all() else usable[column].filter(kept))
     gone = {}
+    if erased and tally.example:  # It is recorded, and a bad row may be an erased node's.
+        tally = tally.model_copy(update={"example": f"one in {name}, unquoted since nodes have been erased"})
     if erased and (are_erased := _touching(erased, columns, excerpt)).any():
         if counted:
             gone = _where(columns, are_erased)
