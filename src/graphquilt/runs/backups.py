@@ -248,7 +248,6 @@ def _copy(
     log = target.storage.new_log()
     log.prepare()
     access = Access(target, replaced)
-    restores.before_the_switch(state, copies, replaced)
     access.give_to_writers()
     copies = target.storage.blobs(lambda: identity)
     with ThreadPoolExecutor(_BLOBS_AT_ONCE) as pool:
