@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -113,6 +114,18 @@ def test_a_fleets_hints_cost_one_read_and_no_other_read_gets_their_answer(server
     assert gateway.is_hint(READ, b'{"key": "eA==", "serializable": true}')
     for other in (b'{"key": "eA=="}', b'{"key": "eA==", "serializable": true, "limit": 0}', b"7", b"{"):
         assert not gateway.is_hint(READ, other)
+
+
+def test_a_hint_is_read_from_etcd_as_any_read_is_and_a_poll_is_not() -> None:
+    """A member that is cut off would otherwise give the same hint for ever."""
+    entrance = gateway.Gateway(etcd := Mock(return_value={}))
+    for body in (
+        b'{"key": "eA==", "serializable": true}',
+        b'{"key": "eA==", "serializable": true, "limit": 0}',
+    ):
+        entrance.forward(READ, body, is_from_node=True)
+    asked = [call.args[1] for call in etcd.call_args_list]
+    assert asked == [{"key": "eA=="}, {"key": "eA==", "serializable": True, "limit": 0}]
 
 
 def test_readers_that_are_held_up_hold_up_nobody_else(server: Server) -> None:
