@@ -36,7 +36,7 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.runs.request import Submission
 from graphquilt.runs.retention import INTERRUPTED
 from graphquilt.runs.steps import Steps
-from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submitter
+from graphquilt.runs.submission import REMINDER_SECONDS, SNAPSHOT_TRIES, Submitter, has_lost_its_files
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.catalog import CatalogDamagedError
 
@@ -127,7 +127,7 @@ def carried_out(
                     if caller:
                         caller.carry_out(record)
                     record = submitter.wait(record.id)
-            if not (tries_left and once_reached(partial(_has_lost_its_files, ledger, record))):
+            if not (tries_left and once_reached(partial(has_lost_its_files, ledger, record))):
                 break
             say(f"{record.reason}, so run {record.id} takes a new snapshot")
         if record.facts and record.facts.census:
@@ -165,11 +165,6 @@ def _leave_to_its_version(ledger: Ledger, run_id: str) -> None:
         needed, ours = stored.record.code_version, str(load_pipeline().CODE_VERSION)
         if needed != ours:
             raise GraphquiltError(f"run {run_id} is left as it is: {why_it_needs(needed, ours)}")
-
-
-def _has_lost_its_files(ledger: Ledger, record: RunRecord) -> bool:
-    """As to a compaction, before it had saved a partition."""
-    return record.file_changed and ledger.failed_on_bad_input(record)
 
 
 def _reason_to_resume(record: RunRecord, *, is_ours: bool) -> str | None:

@@ -109,3 +109,32 @@ def test_a_repeated_command_waits_for_a_listing_that_is_away(cli, monkeypatch):
     words = ["run", str(cli.graph), "--run-id=2027-01-05", f"--home={cli.home.location}"]
     assert CliRunner().invoke(app, words).exit_code == 0
     assert cli.status()["digest"] == DIGEST and not outages
+
+
+def test_a_new_snapshot_keeps_the_runs_flags(cli):
+    cli.run("a", "--no-promote", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    rewrite(cli)
+    assert "takes a new snapshot" in repeated(cli)
+    assert cli.status("a")["state"] == "held"
+
+
+def test_a_new_snapshot_does_not_take_a_run_past_a_rollback(cli):
+    cli.run("first")
+    (cli.graph / "late.csv").write_text("src,dst\n7,8\n")
+    cli.run("second")
+    (cli.graph / "later.csv").write_text("src,dst\n7,9\n")
+    cli.run("a", expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    cli.call("rollback")
+    rewrite(cli)
+    assert "begun before the last rollback" in cli.run("a", expect=3)
+    assert cli.current() == "first"
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_a_repeat_without_the_condition_is_refused_and_leaves_the_run(cli, is_rewritten):
+    where = "--where", "src <> 7"
+    cli.run("a", *where, expect=KILLED, GRAPHQUILT_CRASH_AT="after-submission")
+    if is_rewritten:
+        rewrite(cli)
+    assert "repeat its flags" in cli.run("a", expect=2)
+    cli.run("a", *where)

@@ -244,3 +244,8 @@ def test_a_command_keeps_a_hold_that_the_catalog_still_honours_until_it_has_anot
         submitter._hold._deadline = 0
         eventually(lambda: kept)
     assert kept[0] == ["a", "b"]
+
+
+def test_a_repeat_gives_a_running_run_no_more_time(nights):
+    run = nights.submit("mon", deadline=1000)
+    assert nights.submit("mon", deadline=1000).terms == run.terms

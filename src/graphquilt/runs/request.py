@@ -1,20 +1,22 @@
 """What the user asks of a run, and how much of that may differ when its ID is repeated."""
 
+import hashlib
+import json
 import math
 import re
 import secrets
 import time
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final
 
 from graphquilt.errors import UsageError
-from graphquilt.inputs.tables import Graph
+from graphquilt.inputs.tables import Graph, tables_of
 from graphquilt.published.export.options import ExportOptions
 from graphquilt.runs import promotion
-from graphquilt.runs.dates import Date
+from graphquilt.runs.dates import Date, parse_date
 from graphquilt.runs.records import RunOptions, RunRecord
-from graphquilt.settings import CheckSettings, RunSettings
+from graphquilt.settings import CheckSettings, InputSettings, RunSettings
 
 _RUN_ID: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}")
 _ECONOMIES = {"low_memory", "low_disk"}
@@ -93,6 +95,41 @@ def check_dates(request: Submission, record: RunRecord) -> None:
     is_open = record.is_resumable or promotion.as_backfill(record)
     if request.backfill and is_open and not record.terms.backfill and not _ends_in_time(record):
         raise UsageError(f"run {record.id} was not begun as a backfill: use a new run ID")
+
+
+def reading_of(request: Submission, settings: InputSettings) -> str:
+    described = [
+        (table.name, table.kind, table.feed, table.keep, table.closed, own.model_dump(exclude_defaults=True))
+        for table, own in tables_of(request.source, settings)
+    ]
+    return hashlib.sha256(json.dumps(described, sort_keys=True, default=str).encode()).hexdigest()[:16]
+
+
+def check_reading(request: Submission, settings: InputSettings, record: RunRecord) -> None:
+    """Only other files may give a run a new snapshot."""
+    if reading_of(request, settings) != record.spec.snapshot.reading:
+        raise UsageError(
+            f"the way to read the input has changed since run {record.id} began: repeat its flags for the "
+            "input, such as --where, or use a new run ID"
+        )
+
+
+def with_terms_of(request: Submission, record: RunRecord) -> Submission:
+    """For a new snapshot of that run, with the flags that need not be repeated."""
+    terms = record.terms
+    flags = {name: getattr(record.spec.settings, name) for name in terms.flags or ()}
+    return replace(
+        request,
+        overrides={**flags, **request.overrides},
+        fresh=request.fresh or terms.fresh,
+        forget=request.forget or terms.forget,
+        reread=request.reread or terms.reread,
+        promote=request.promote and terms.promote,
+        date=parse_date(terms.date) if terms.date else request.date,
+        window=terms.window,
+        backfill=request.backfill or terms.backfill,
+        deadline=request.deadline or terms.deadline,
+    )
 
 
 def _ends_in_time(run: RunRecord) -> bool:

@@ -38,8 +38,25 @@ from graphquilt.runs.exporting.records import ExportRecord, require_relation
 from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, named_step_key, past_key, run_key
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
-from graphquilt.runs.records import SPACE_PREFIX, PastRun, RecordChanges, RunOptions, RunRecord, Stopwatch
-from graphquilt.runs.request import Submission, amended, check_dates, check_settings, with_economies
+from graphquilt.runs.records import (
+    FORGOTTEN,
+    SPACE_PREFIX,
+    PastRun,
+    RecordChanges,
+    RunOptions,
+    RunRecord,
+    Stopwatch,
+)
+from graphquilt.runs.request import (
+    Submission,
+    amended,
+    check_dates,
+    check_reading,
+    check_settings,
+    reading_of,
+    with_economies,
+    with_terms_of,
+)
 from graphquilt.runs.retention import free_abandoned, make_room
 from graphquilt.runs.windows import Input, bounded, find_end
 from graphquilt.settings import RunSettings
@@ -57,6 +74,7 @@ SNAPSHOT_TRIES: Final = 3
 _CHECK_HOLD_SECONDS: Final = 1.0
 _UNREADABLE_SECONDS: Final = 900.0
 """How long disks that answer may fail to read a file before it counts as lost."""
+_REWRITTEN: Final = "some of its files are gone or rewritten"
 _LAYOUT_SLACK: Final = 0.1
 """A graph whose size wavers by this share keeps its layout, and so its cut and its cache."""
 
@@ -104,6 +122,7 @@ class Submitter:
         self._reminder_due = 0.0
         self._manifest_missed = math.inf
         self._hold: Hold | None = None
+        self._timed_from: float | None = None
 
     @contextmanager
     def submitted(self, request: Submission) -> Iterator[RunRecord]:
@@ -125,7 +144,12 @@ class Submitter:
             yield record
 
     def _submit_or_rejoin(self, request: Submission, settings: RunSettings, holds: ExitStack) -> RunRecord:
-        order = self._with_retries(partial(self._take_order, request))
+        if replaced := self._with_retries(partial(self._to_replace, request.run_id)):
+            self._require_same_run(request, settings, replaced)
+            request = with_terms_of(request, replaced)
+            settings = self._config.run_settings(request.overrides)
+        self._timed_from = _timed_from(replaced) if replaced and not _is_overdue(replaced) else None
+        order = self._with_retries(partial(self._take_order, request, replaced))
         if order and (record := self._submit(request, settings, order, holds)):
             return record
         self._hold = self._with_retries(partial(self._ledger.hold, request.run_id))
@@ -133,7 +157,7 @@ class Submitter:
         return self._with_retries(partial(self._rejoin, request, settings))
 
     def _give_up_snapshot(self, request: Submission) -> bool:
-        """Free the ID of an unfinished run of the same tables, unless it has saved a partition."""
+        """Fail an unfinished run of the same tables for its files, unless it has saved a partition."""
         places = [
             canonical(location(table) or "") for table, _ in tables_of(request.source, self._config.input)
         ]
@@ -143,12 +167,29 @@ class Submitter:
                 return False
             if self._ledger.receipts(run, PARTITION_STEP):
                 return False
-            if run.state == "running":
-                self._ledger.stop(stored, "failed", "some of its files are gone or rewritten", expect={})
-            else:
-                self._ledger.forget(stored._replace(record=run.model_copy(update={"bad_input": True})))
+            check_reading(request, self._config.input, run)
+            if self._ledger.stop(stored, "failed", _REWRITTEN, expect={}, bad_input=True):
                 return True
-        return False
+        return stored is None
+
+    def _to_replace(self, run_id: str) -> RunRecord | None:
+        """The run of this ID that needs a new snapshot. A client may have died after freeing its ID."""
+        if stored := self._ledger.stored(run_id):
+            return stored.record if has_lost_its_files(self._ledger, stored.record) else None
+        if self._ledger.catalog.get(past_key(run_id)) is None:
+            return None
+        remains = [run for run, _ in self._ledger.all_stored() if run.id.startswith(run_id + FORGOTTEN)]
+        last = max(remains, key=lambda run: run.snapshot_cost.started, default=None)
+        return (
+            last.model_copy(update={"id": run_id})
+            if last and has_lost_its_files(self._ledger, last)
+            else None
+        )
+
+    def _require_same_run(self, request: Submission, settings: RunSettings, record: RunRecord) -> None:
+        check_settings(request, settings, self._config.run.model_fields_set, record)
+        check_dates(request, record)
+        check_reading(request, self._config.input, record)
 
     def resume(self, request: Submission) -> RunRecord:
         """Inside `submitted`: queue the run again, after someone took us for gone and failed it."""
@@ -221,8 +262,11 @@ class Submitter:
             self._say(str(error))
             self._reminder_due = now + REMINDER_SECONDS
 
-    def _take_order(self, request: Submission) -> int | None:
-        """The new run's place in the order of runs, or None if there is a run with its ID to rejoin."""
+    def _take_order(self, request: Submission, replaced: RunRecord | None) -> int | None:
+        """The new run's place in the order of runs, or None if there is a run with its ID to rejoin.
+
+        A new snapshot does not take a run past a rollback.
+        """
         if (stored := self._ledger.stored(request.run_id)) and self._ledger.failed_on_bad_input(
             stored.record
         ):
@@ -230,7 +274,8 @@ class Submitter:
         if self._ledger.stored(request.run_id):
             return None
         self._refuse_spent_id(request.run_id)
-        return self._ledger.take_order(request.run_id, canonical(name_of(request.source)))
+        order = self._ledger.take_order(request.run_id, canonical(name_of(request.source)))
+        return replaced.order if replaced and replaced.order <= self._ledger.last_rollback() else order
 
     def _submit(
         self, request: Submission, settings: RunSettings, order: int, holds: ExitStack
@@ -284,6 +329,7 @@ class Submitter:
             snapshot = self._snapshot(source, space, lender.spec.snapshot.known_files if lender else None)
         except BlobMissedError:  # A borrowed copy is damaged.
             snapshot = self._snapshot(source, space)
+        snapshot = snapshot.model_copy(update={"reading": reading_of(request, self._config.input)})
         date = request.date or date_of_id(request.run_id)
         stated = date.end if date else snapshot.until
         spec = RunSpec(snapshot=snapshot, settings=settings, stated=stated)
@@ -314,6 +360,7 @@ class Submitter:
             window=request.window,
             backfill=request.backfill,
             deadline=request.deadline,
+            timed_from=self._timed_from,
             checks=self._config.checks,
             flags=tuple(request.overrides),
         )
@@ -400,7 +447,8 @@ class Submitter:
                 if not ((lender := self._ledger.stored(draft.borrows_from)) and lender.record.cache):
                     raise _CacheGoneError
                 expect.setdefault(run_key(draft.borrows_from), lender.revision)
-            put = {clock_key(draft): b"%f" % self._stopwatch.cost().seconds}
+            used = time.time() - self._timed_from if self._timed_from else self._stopwatch.cost().seconds
+            put = {clock_key(draft): b"%f" % used}
             if is_stored(draft.spec.snapshot.source):
                 expect |= self._graph_of(draft)
                 put[LAST_USE] = draft.id.encode()
@@ -445,9 +493,11 @@ class Submitter:
             # We write even if it is running, so that a process that took it for abandoned cannot fail it.
             terms = amended(stored.record.terms, request, self._config.checks)
             put = _export_entry(stored.record, request)
-            if terms.deadline:
+            is_overdue = _is_overdue(stored.record)
+            is_timed = stored.record.state == "running" and stored.record.terms.deadline and not is_overdue
+            if terms.deadline and not is_timed:  # Leaders have not counted the time for which they were down.
                 used = self._ledger.seconds_used(stored.record)
-                if _is_overdue(stored.record):
+                if is_overdue:
                     used, put[clock_key(stored.record)] = 0, b"0"
                 terms = terms.model_copy(update={"timed_from": time.time() - used})
             if self._ledger.reopen(stored, terms, put):
@@ -517,6 +567,7 @@ def continuing(ledger: Ledger, run: RunRecord, start: promotion.Start) -> Record
         asked = "forget"
     rows = previous.spec.planned_rows or previous.spec.snapshot.edge_rows
     changes = {
+        "snapshot": run.spec.snapshot.model_copy(update={"erased_before": previous.spec.snapshot.erased}),
         "planned_rows": rows if abs(run.spec.snapshot.edge_rows - rows) <= _LAYOUT_SLACK * rows else None,
         "previous": previous.manifest,
         "axes_from": previous.axes_from,
@@ -550,6 +601,14 @@ def _export_entry(run: RunRecord, request: Submission) -> dict[str, bytes]:
 
 def _is_overdue(run: RunRecord) -> bool:
     """Its deadline may have passed while there was no leader to fail it."""
-    return time.time() - (run.terms.timed_from or run.snapshot_cost.started) >= (
-        run.terms.deadline or math.inf
-    )
+    return time.time() - _timed_from(run) >= (run.terms.deadline or math.inf)
+
+
+def _timed_from(run: RunRecord) -> float:
+    return run.terms.timed_from or run.snapshot_cost.started
+
+
+def has_lost_its_files(ledger: Ledger, run: RunRecord) -> bool:
+    """As to a compaction, before it had saved a partition."""
+    endings = "it has changed since the snapshot was taken", "no such object", _REWRITTEN
+    return (run.reason or "").endswith(endings) and ledger.failed_on_bad_input(run)

@@ -14,7 +14,7 @@ from graphquilt.dataflow import Outputs, Shuffle, Task, step
 from graphquilt.inputs.rows import CheckedRows, by_table, read_excerpt
 from graphquilt.inputs.schema import ENDS
 from graphquilt.inputs.spans import Span
-from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Snapshot, Split, listed_split
+from graphquilt.inputs.splits import ID_BYTES_PER_SPLIT, Excerpt, Snapshot, Split, listed_split
 from graphquilt.kernels.columns import I32, I64, Columns, Width, schema
 from graphquilt.kernels.grouping import group, take
 from graphquilt.kernels.keys import Keys, hash_ranges
@@ -89,7 +89,7 @@ def parse(task: Task) -> Parsed:
     index, origin = matching(task).new[task.index]
     listed = listed_split(task.blobs, task.spec.snapshot, index)
     reserve = Reserve.of(task)
-    split = [read_excerpt(task.blobs, each) for each in listed.excerpts]
+    split = [read_excerpt(task.blobs, _as_compared(each, task.spec.snapshot)) for each in listed.excerpts]
     facts, keys, hashes, edges, ends, _ = read = _read(task, listed, origin, split)
     names, shards = list(facts.relations), layout(task.spec).shards
     tickets = tickets_of(*ends)
@@ -115,6 +115,13 @@ def parse(task: Task) -> Parsed:
     by_day = Shuffle.by(counts, hash_ranges(combined(counts.relations, counts.days), shards), shards)
     stamps = PackedStamps.of(ends_of(ends[0]), ends_of(ends[1]), edges.relations, names, edges.times, shards)
     return Parsed(labels, sent, edges, by_day, Shuffle(*stamps))
+
+
+def _as_compared(excerpt: Excerpt, snapshot: Snapshot) -> Excerpt:
+    """A run that was queued may continue another than was current when its splits were listed."""
+    if not excerpt.erased:
+        return excerpt
+    return excerpt.model_copy(update={"erased": excerpt.erased._replace(before=snapshot.erased_before)})
 
 
 def _as_arcs(edges: SplitEdges, nodes: int) -> ArcsByTail:
