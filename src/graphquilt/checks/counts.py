@@ -102,8 +102,11 @@ class Counts(Columns):
         return self.merged(_share_out(keys, len(days), _FEWEST_OF_A_DAY))
 
     def of_relation(self, name: str) -> Self:
+        return self.take(self.places_of(name))
+
+    def places_of(self, relation: str) -> I64:
         """These must be in order of relation."""
-        return self.take(np.arange(*self.relations.searchsorted([hash_of(name), hash_of(name) + 1])))
+        return np.arange(*self.relations.searchsorted([hash_of(relation), hash_of(relation) + 1]))
 
 
 def _share_out(keys: int, days: int, fewest: int) -> int:
@@ -274,6 +277,18 @@ class Days:
     def lull(self) -> int | None:
         times = np.sort(self.sampled.times[self.sampled.days != NO_DAY])
         return int(times[-1] - times[-FEWEST_NEWEST]) if len(times) >= FEWEST_NEWEST else None
+
+    def with_days_of(self, other: Self, days: I64) -> Self:
+        """The other's samples of those days take the place of any here."""
+
+        def mixed(ours: Counts, theirs: Counts) -> Counts:
+            parts = [ours.where(~np.isin(ours.days, days)), theirs.where(np.isin(theirs.days, days))]
+            both = Counts.concatenated(parts)
+            return both.take(np.argsort(both.days, kind="stable"))
+
+        if not len(days):
+            return self
+        return type(self)(mixed(self.heads, other.heads), mixed(self.sampled, other.sampled))
 
     def by_day(self, values: F64 | I64 | Mask) -> F64:
         """The sums of a value for each sampled key."""

@@ -1,7 +1,8 @@
 """What a run records of its dated rows. The catalog keeps these, so old ones must parse."""
 
+import operator
 from collections.abc import Iterator
-from datetime import date, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import Final
 
 from pydantic import Field
@@ -12,6 +13,10 @@ FEWEST_NODES = 6
 """Fewer may be erased, merged or given another id on any sound night."""
 EDGES_PER_HUB = 100
 """A hub has more than one in so many of a relation's edges."""
+MOST_TYPES: Final = 8
+"""A relation lists the expired nodes of only so many."""
+_DAYS_GAIN: Final = 5
+"""One node may gain so many times `max_hub_gain` of a single day."""
 _HALF: Final = 0.5
 """Of a day's rows. A declared turnover also grows with the days between two runs, up to this."""
 
@@ -55,6 +60,25 @@ class LostDay(Frozen):
     """Of rows, or of sampled pairs."""
 
 
+class Gap(Frozen):
+    """A stretch of time of which a feed has lost nearly every row."""
+
+    table: str
+    within: tuple[int, int]
+    """The times of the first and the last that were sampled."""
+    share: float
+    count: int
+
+
+class CrowdedDay(Frozen):
+    """A new day on which one node has far more of the rows than any usually has."""
+
+    day: int
+    share: float
+    """By how much, at least."""
+    of_all: float
+
+
 class RepeatedDay(Frozen):
     """A new day of a feed, and the earlier one with which it has the most pairs in common."""
 
@@ -71,6 +95,8 @@ class DoubledDay(Frozen):
     day: int
     times: int
     share: float
+    within: tuple[int, int] | None = Field(default=None, exclude_if=operator.not_)
+    """As in a `Gap`, if the share is of that stretch of time alone."""
 
 
 class Rewritten(Frozen):
@@ -123,19 +149,24 @@ class Overlap(Frozen):
     """By its pairs, among several sources."""
     repeated: RepeatedDay | None = None
     doubled: DoubledDay | None = None
-    """Each of those five is the worst of any feed."""
+    gap: Gap | None = Field(default=None, exclude_if=operator.not_)
+    """Each of those six is the worst of any feed."""
+    crowded: CrowdedDay | None = Field(default=None, exclude_if=operator.not_)
+    in_large_orders: int = Field(default=0, exclude_if=operator.not_)
+    """The new rows at hubs that are single orders."""
     gone_back: str | None = None
     """A feed that now ends before it began."""
     retimed: str | None = None
     """A feed in which the rows of most days have moved to other times of those days."""
     rewritten: Rewritten | None = None
     common: CommonDays | None = None
-    """This is None if the runs have no day in common."""
+    """This is None if the runs have no day in common, unless the relation's rows come only now and then."""
 
     @property
     def gravity(self) -> float:
         """The largest share of any loss or repeat."""
-        shares = [each.share for each in (self.emptied, self.changed, self.repeated, self.doubled) if each]
+        days = self.emptied, self.changed, self.repeated, self.doubled, self.gap, self.crowded
+        shares = [each.share for each in days if each]
         return max(*shares, self.lost.least_share if self.lost else 0, bool(self.gone_back or self.retimed))
 
 
@@ -160,16 +191,23 @@ def reasons(overlap: Overlap, relation: str, turnover: float | None, limits: Che
                 "has its time zone changed? If it was meant, promote the run"
             )
     if (twice := overlap.doubled) and twice.share > limits.max_repeated:
+        when = _between(*twice.within) if twice.within else f"of {day_of(twice.day)}"
         yield (
-            f"in {twice.table}, {twice.share:.0%} of the rows {of_relation} of {_date(twice.day)} are there "
+            f"in {twice.table}, {twice.share:.0%} of the rows {of_relation} {when} are there "
             f"{twice.times} times over (max_repeated allows {100 * limits.max_repeated:g}%): was that day "
             "loaded again? If it was meant, promote the run"
         )
     if (day := overlap.repeated) and day.share > limits.max_repeated:
         yield (
-            f"in {day.table}, the rows {of_relation} of {_date(day.day)} repeat {day.share:.0%} of the pairs "
-            f"of {_date(day.earlier)} (max_repeated allows {100 * limits.max_repeated:g}%): was that day "
-            'loaded again? If its rows get a new time each night, give the table kind = "state"'
+            f"in {day.table}, the rows {of_relation} of {day_of(day.day)} repeat {day.share:.0%} of the "
+            f"pairs of {day_of(day.earlier)} (max_repeated allows {100 * limits.max_repeated:g}%): was that "
+            'day loaded again? If its rows get a new time each night, give the table kind = "state"'
+        )
+    if (full := overlap.crowded) and full.share > _DAYS_GAIN * limits.max_hub_gain + (turnover or 0):
+        yield (
+            f"one node has {full.of_all:.0%} of the new rows {of_relation} of {day_of(full.day)}, far more "
+            "than any usually has: is a join broken? If that was a sale, promote the run, and if there often "
+            "is one, give the relation a max_turnover"
         )
     if overlap.thin_days > limits.max_silent_days:  # They move the newest edge beyond the next sound night's.
         yield (
@@ -198,12 +236,25 @@ def _losses(
     ):
         if day and day.share >= share and day.count >= count:
             yield (
-                f"{day.table} has lost {day.share:.0%} of its {what} {of_relation} of {_date(day.day)}: if "
+                f"{day.table} has lost {day.share:.0%} of its {what} {of_relation} of {day_of(day.day)}: if "
                 "that day has expired, give the table a keep, or give --window. If they move to another, "
                 'give both the same feed, and if any may go, kind = "state". If it was meant, promote the run'
             )
             return
+    is_told = lost and lost.least_share > allowed
+    if (gap := overlap.gap) and turnover is None and gap.count > limits.ignored_loss and not is_told:
+        yield (
+            f"{gap.table} has lost {gap.share:.0%} of its rows {of_relation} {_between(*gap.within)}: is a "
+            "file missing? If it was meant, promote the run"
+        )
 
 
-def _date(day: int) -> date:
+def _between(first: int, last: int) -> str:
+    return " ".join(
+        f"{word} {datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M}"
+        for word, time in (("from", first), ("to", last))
+    )
+
+
+def day_of(day: int) -> date:
     return date(1970, 1, 1) + timedelta(days=day)

@@ -12,9 +12,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from graphquilt.checks.counts import FEWEST_NEWEST, NO_DAY, Counts, Days, count_distinct, degrees
+from graphquilt.checks.counts import EVERY_KEY, FEWEST_NEWEST, NO_DAY, Counts, Days, count_distinct, degrees
 from graphquilt.checks.feeds import Feed, seconds_between
-from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, LostDay, LostRows
+from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, Gap, LostDay, LostRows
+from graphquilt.checks.stretches import stretches
 from graphquilt.kernels.columns import F64, I64, Mask
 from graphquilt.method.recency import DAY, UNDATED
 
@@ -27,6 +28,7 @@ _MOST_LEFT_BEHIND: Final = 1 / 4
 """As a share of a usual day's rows."""
 _BEYOND_CHANCE: Final = 4.5
 """In standard errors. Every day of every relation is tried, on every night."""
+_GONE_BY_CHANCE: Final = 1 / 50
 _WORST_DAYS: Final = 32
 """Only so many of a feed's days are searched for erased nodes."""
 
@@ -198,6 +200,18 @@ class Losses:
             # A few stores may be all the sources that there are.
             if lost >= FEWEST_NODES and (count_distinct(gone.sources) >= FEWEST_NODES or 2 * lost > among):
                 yield self._lost_day(place, lost / among, lost)
+
+    def gaps(self) -> Iterator[Gap]:
+        """A window's edge may lie further on than was thought, so some older rows must have stayed."""
+        is_kept = self._is_judged & (self._pairs.times >= self._horizon)
+        pairs = self._pairs.where(is_kept)
+        is_gone = (self._is_short & (self._now.times < self._pairs.times))[is_kept]
+        for found in stretches(pairs, is_gone, _GONE_BY_CHANCE):
+            older = is_gone[pairs.times < found.first]
+            is_in = (pairs.times >= found.first) & (pairs.times <= found.last) & is_gone
+            if np.count_nonzero(~older) >= max(FEWEST_NODES, int(older.sum())):
+                count = round((EVERY_KEY / pairs.limits[is_in]).sum())
+                yield Gap(table=self._feed.title, within=found[:2], share=found.share, count=count)
 
     def is_retimed(self) -> bool:
         """A lake may round its times, or write each day again as it ages."""

@@ -1,10 +1,8 @@
-"""Setting one relation's counts against those of the last run.
+"""Setting one relation's counts against those of the last run."""
 
-That includes finding a day that was loaded again, with the same times or with later ones.
-"""
-
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from statistics import mode
 from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
@@ -18,6 +16,7 @@ from graphquilt.checks.counts import (
     ROWS,
     Counts,
     Days,
+    combined,
     count_distinct,
     degrees,
     hash_of,
@@ -25,10 +24,12 @@ from graphquilt.checks.counts import (
 from graphquilt.checks.feeds import Feed, Scope
 from graphquilt.checks.findings import (
     EDGES_PER_HUB,
-    FEWEST_NODES,
+    MOST_TYPES,
     CommonDays,
+    CrowdedDay,
     DoubledDay,
     ErasedNodes,
+    Gap,
     Log,
     LostDay,
     LostRows,
@@ -37,27 +38,17 @@ from graphquilt.checks.findings import (
     Rewritten,
 )
 from graphquilt.checks.losses import Losses, Relation, Samples
+from graphquilt.checks.new_days import NewDays, thin_days
+from graphquilt.checks.repeats import doubled_days, repeated_days
 from graphquilt.kernels.columns import F64, I64, Mask
 from graphquilt.method.recency import DAY, UNDATED
 
-T = TypeVar("T", LostDay, RepeatedDay, DoubledDay)
+T = TypeVar("T", LostDay, RepeatedDay, DoubledDay, Gap, CrowdedDay)
 
-_MOST_TYPES: Final = 8
-_RECENT_DAYS: Final = 28
-_THIN_DAY: Final = 1 / 4
-"""As a share of the rows of a usual day."""
+_SILENT_DAYS: Final = 2
 _FEWEST_ROWS: Final = 10
 """Of the days that have lost over half, one that has lost more rows than this comes first."""
-_FEWEST_PAIRS: Final = 20
-_MOST_NEW_DAYS: Final = 32
-_BY_CHANCE: Final = 1 / 2
-"""A day that has over this share of most days' pairs is just busy, in a shop with little to choose from."""
-_A_HABIT: Final = 0.9
-"""An old day that had this share in common with another shows that they recur, as subscriptions do."""
-_PRIMES: Final = 2, 3, 5, 7
 _STANDARD_ERRORS: Final = 4
-_NEARLY_ALL: Final = 3 / 4
-_LATEST_DAYS: Final = 14
 
 
 class Night(NamedTuple):
@@ -80,6 +71,14 @@ class Night(NamedTuple):
         counts = self.counts if tables is None else self.counts.where(np.isin(self.counts.tables, tables))
         return Samples(Days.of(counts, PAIRS), Days.of(counts, ROWS))
 
+    def types_at_the_ends(self) -> list[str]:
+        """The commonest type among one relation's sources, and that among its targets."""
+        rows = self.counts.where((self.counts.kinds == ROWS) & (self.counts.keys != HEAD))
+        kinds = {hash_of(name): name for name in self.scope.types}
+        nodes = self.counts.where(np.isin(self.counts.kinds, list(kinds)))
+        ends = (nodes.kinds[np.isin(nodes.keys, combined(end))] for end in (rows.sources, rows.targets))
+        return [kinds[mode(end.tolist())] for end in ends if len(end)]
+
     def feeds_among(self, feeds: Iterable[Feed], *, before: bool = False) -> list[Feed]:
         """Those that have dated rows here."""
         dated = set(self.counts.tables[(self.counts.keys == HEAD) & (self.counts.days != NO_DAY)].tolist())
@@ -100,18 +99,14 @@ def log_of(tonight: Night, before: Night | None, all_feeds: Sequence[Feed]) -> L
     return Log(end=rows.end, tables=logs, lull=None if all(feed.is_closed for feed in feeds) else rows.lull)
 
 
-def new_rows(tonight: Night, before: Night) -> Counts:
-    """The sampled rows that are later than any from before, in a random order."""
-    rows, end = tonight.samples().rows.sampled, before.believed().samples().rows.end
-    rows = rows.where((rows.times > end) & (rows.times <= tonight.scope.end) & (end != UNDATED))
-    return rows.take(np.argsort(rows.keys))
-
-
 class Comparison(NamedTuple):
     overlap: Overlap
     fronts: dict[int, int]
     moves: dict[int, int]
     """Both are as in `Scope`."""
+    new: NewDays
+    is_expired: Mask
+    """For each of the last run's keys, if that excuses a fall in other counts."""
 
 
 def compare(
@@ -124,7 +119,7 @@ def compare(
     lake = tonight
     if len(erased.keys):
         lake = Night(tonight.scope, Counts.concatenated([tonight.counts, erased]).merged())
-    before = before.believed()
+    given, before = before.counts, before.believed()
     if not (feeds := before.feeds_among(all_feeds, before=True)):
         return None
     believed = tonight.believed()
@@ -140,6 +135,7 @@ def compare(
     changed: list[LostDay] = []
     repeated: list[RepeatedDay] = []
     doubled: list[DoubledDay] = []
+    gaps: list[Gap] = []
     fronts: dict[int, int] = {}
     moves: dict[int, int] = {}
     stated = tonight.scope.stated or 0
@@ -160,6 +156,7 @@ def compare(
         newest += losses.lost_newest()
         emptied += losses.emptied_days()
         changed += losses.changed_days()
+        gaps += losses.gaps()
         repeated += repeated_days(feed.title, then.pairs, now.pairs)
         doubled += doubled_days(feed.title, then.rows, now.rows)
         if losses.is_retimed():
@@ -169,9 +166,13 @@ def compare(
             gone_back = gone_back or feed.title
     if len(all_feeds) > 1:
         doubled += doubled_days("all tables together", relation.before.rows, believed.samples().rows)
+    whole = believed.samples()
+    new = NewDays.of(whole, relation.before)
+    is_live = not all(feed.is_closed for feed in feeds) and _is_live(relation.before.rows, before, tonight)
+    common = _common_days(believed, before, is_expired, is_live=is_live)
     overlap = Overlap(
         days=round(relation.seconds / DAY),
-        thin_days=_thin_days(believed.samples().pairs.heads, relation.before.pairs.heads),
+        thin_days=thin_days(whole.pairs.heads, relation.before.pairs.heads),
         lost=max(newest, key=lambda each: each.least_share, default=None),
         emptied=_worst(
             [each for each in emptied if each.count > _FEWEST_ROWS and each.share > 1 / 2] or emptied
@@ -179,12 +180,27 @@ def compare(
         changed=_worst(changed),
         repeated=_worst(repeated),
         doubled=_worst(doubled),
+        gap=max(gaps, key=lambda each: each.count, default=None),
+        crowded=_worst(list(new.crowded())),
+        in_large_orders=new.in_large_orders(int(whole.rows.heads.rows.sum())),
         gone_back=gone_back,
         retimed=retimed,
         rewritten=_rewritten(tonight.counts, before.counts, is_expired),
-        common=_common_days(believed, before, is_expired),
+        common=common,
     )
-    return Comparison(overlap, fronts, moves)
+    expired = before.counts.where(is_expired & (common is not None))
+    return Comparison(overlap, fronts, moves, new, np.isin(_names(given), _names(expired)))
+
+
+def _names(keys: Counts) -> I64:
+    return combined(keys.tables, keys.kinds, keys.days, keys.keys)
+
+
+def _is_live(rows: Days, before: Night, tonight: Night) -> bool:
+    """Whether new rows were to be expected, so that their lack is a failed feed."""
+    was_silent = round((before.scope.end - rows.end) / DAY) > _SILENT_DAYS
+    silence = max(tonight.scope.end, before.scope.end + tonight.scope.seconds_since(before.scope)) - rows.end
+    return rows.lull is not None and rows.lull < silence and not was_silent
 
 
 def _is_known(feed: Feed, tonight: Scope, before: Scope) -> bool:
@@ -195,13 +211,6 @@ def _is_known(feed: Feed, tonight: Scope, before: Scope) -> bool:
 
 def _worst(days: Sequence[T]) -> T | None:
     return max(days, key=lambda each: each.share, default=None)
-
-
-def _thin_days(tonight: Counts, before: Counts) -> int:
-    """A usual day has the median of the latest that had any rows."""
-    usual = np.median(before.rows[before.days != NO_DAY][-_RECENT_DAYS:])
-    new = tonight.rows[tonight.days > before.days[-1]]
-    return int(np.logical_and.accumulate(new[::-1] < _THIN_DAY * usual).sum())
 
 
 def _rewritten(tonight: Counts, before: Counts, is_expired: Mask) -> Rewritten:
@@ -223,10 +232,11 @@ def _rewritten(tonight: Counts, before: Counts, is_expired: Mask) -> Rewritten:
     )
 
 
-def _common_days(tonight: Night, before: Night, is_expired: Mask) -> CommonDays | None:
+def _common_days(tonight: Night, before: Night, is_expired: Mask, *, is_live: bool) -> CommonDays | None:
+    """With no day in common, tonight's rows are set against all of the last run's, if it `is_live`."""
     then, now = before.samples().rows, tonight.samples().rows
     stays = ~np.isin(then.sampled.keys, before.counts.keys[is_expired & (before.counts.kinds == ROWS)])
-    if not (stays & (then.sampled.days != NO_DAY)).any() or now.end == UNDATED:
+    if (now.end == UNDATED) if (stays & (then.sampled.days != NO_DAY)).any() else is_live:
         return None
     rows_before = then.weights[stays].sum()
     _, at_nodes = degrees(then.sampled.where(stays), then.weights[stays])
@@ -236,7 +246,7 @@ def _common_days(tonight: Night, before: Night, is_expired: Mask) -> CommonDays 
         if any(found := _expired_nodes(before.counts, is_expired, name))
     }
     commonest = sorted((name for name in nodes if nodes[name][0]), key=lambda name: -nodes[name][0])[
-        :_MOST_TYPES
+        :MOST_TYPES
     ]
     return CommonDays(
         expired=round(then.weights[~stays].sum()),
@@ -245,7 +255,7 @@ def _common_days(tonight: Night, before: Night, is_expired: Mask) -> CommonDays 
         distinct_before=round((1 / then.rates[stays]).sum()),
         distinct=round((1 / now.rates).sum()),
         sampled_share=(1 / now.rates).sum() / (1 / now.rates**2).sum() if len(now.rates) else 1,
-        at_hubs_before=beyond_hubs(at_nodes, round(rows_before)) / rows_before,
+        at_hubs_before=beyond_hubs(at_nodes, round(rows_before)) / max(rows_before, 1),
         expired_nodes={name: nodes[name][0] / nodes[name][1] for name in commonest},
         sampled_nodes={name: nodes[name][1] for name in commonest},
     )
@@ -259,6 +269,13 @@ def _expired_nodes(counts: Counts, is_expired: Mask, kind: str) -> tuple[int, in
     is_its &= (counts.keys != HEAD) & (counts.keys <= counts.limits[is_its].min())
     sampled = count_distinct(counts.keys[is_its])
     return sampled - count_distinct(counts.keys[is_its & ~is_expired]), sampled
+
+
+def most_expired(counts: Counts, is_expired: Mask, kind: str) -> int:
+    """How many of the type's nodes can have had only expired rows, in all relations."""
+    expired, _ = _expired_nodes(counts, is_expired, kind)
+    rate = counts.limits[counts.kinds == hash_of(kind)].min(initial=EVERY_KEY) / EVERY_KEY
+    return round(float(expired + _STANDARD_ERRORS * np.sqrt(expired * (1 - rate))) / rate) if expired else 0
 
 
 def erased_nodes(read: Counts, erased: Counts, kind: str, heaviest: int) -> ErasedNodes:
@@ -278,95 +295,3 @@ def erased_nodes(read: Counts, erased: Counts, kind: str, heaviest: int) -> Eras
 def beyond_hubs(degrees: I64 | F64, edges: int) -> int:
     """The sum of the edges that each node has beyond 1% of all."""
     return int((degrees - edges // EDGES_PER_HUB).clip(min=0).sum())
-
-
-def doubled_days(title: str, before: Days, tonight: Days) -> Iterator[DoubledDay]:
-    """By the rows that the last run had of each day, and by all of its rows.
-
-    Rows may recur at one time, above all in a log that is dated by the day. But then no more than about half
-    of them come an even number of times, however busy the day is.
-    """
-    rows = tonight.sampled
-    then = before.find(rows).rows
-    # A day that has not grown has only had its times rounded.
-    has_grown = tonight.heads.rows > before.rows_on(tonight.heads.days)
-    is_judged = before.covers(rows) & (rows.days != NO_DAY) & has_grown[tonight.places]
-    expected = np.lcm(np.maximum(then, 1), _usual_copies(before))
-    for factor in _factors(rows.rows // expected):
-        is_copied = rows.rows % (factor * expected) == 0
-        for among in (is_judged & (then > 0), is_judged):
-            shares = _shares_beyond_chance(tonight, among, is_copied)
-            for place in np.flatnonzero(shares).tolist():
-                if _has_several_nodes(rows.where(among & (tonight.places == place))):
-                    share = round(shares[place], 4)
-                    yield DoubledDay(table=title, day=tonight.heads.days[place], times=factor, share=share)
-
-
-def _factors(copies: I64) -> list[int]:
-    """The small primes, and any number of copies that enough rows have and that none of them divides."""
-    values, counts = np.unique(copies, return_counts=True)
-    common = values[(values > 1) & (counts > _STANDARD_ERRORS**2)].tolist()
-    return [*_PRIMES, *(value for value in common if all(value % prime for prime in _PRIMES))]
-
-
-def _shares_beyond_chance(days: Days, among: Mask, is_copied: Mask) -> F64:
-    """For each day, that of the copied rows among these. It is 0 if chance could give so many."""
-    counts, copied = days.by_day(among), days.by_day(among & is_copied)
-    return np.asarray(
-        (2 * copied > counts + _STANDARD_ERRORS * np.sqrt(counts)) * copied / np.maximum(counts, 1)
-    )
-
-
-def _usual_copies(days: Days) -> int:
-    """How many times over the log writes its rows: nearly always, or on several of its latest days."""
-    rows, usual = days.sampled.rows, 1
-    for factor in _factors(rows):
-        while (is_copied := rows % (usual * factor) == 0).any():
-            latest = _shares_beyond_chance(days, days.sampled.days != NO_DAY, is_copied)[-_LATEST_DAYS:]
-            if is_copied.mean() <= _NEARLY_ALL and np.count_nonzero(latest > _NEARLY_ALL) <= 1:
-                break
-            usual *= factor
-    return usual
-
-
-def _has_several_nodes(keys: Counts) -> bool:
-    return max(count_distinct(keys.sources), count_distinct(keys.targets)) >= FEWEST_NODES
-
-
-def repeated_days(title: str, before: Days, tonight: Days) -> Iterator[RepeatedDay]:
-    """A day is new if most of its rows are. Either it or the old one may have more than they share."""
-    heads = tonight.heads
-    is_new = (heads.days != NO_DAY) & (heads.rows > 2 * before.rows_on(heads.days))
-    for place in np.flatnonzero(is_new)[-_MOST_NEW_DAYS:].tolist():
-        day, pairs = int(heads.days[place]), tonight.sampled.where(tonight.places == place)
-        if not _has_several_nodes(pairs):
-            continue
-        of_old, of_new = _in_common(before, pairs, day)
-        for shares in (of_old, of_new):
-            if not (shares > _BY_CHANCE).any():
-                continue
-            at = int(np.nanargmax(shares))
-            earlier, its = int(before.heads.days[at]), before.sampled.where(before.places == at)
-            among_old = _in_common(before, its, earlier)
-            others = np.delete(of_old if shares is of_old else among_old[0], at)
-            others = others[~np.isnan(others)]
-            is_habit = (np.minimum(*among_old) > _A_HABIT).any()
-            if is_habit or (len(others) and np.median(others) > _BY_CHANCE):
-                continue
-            share = shares[at] if len(others) else np.minimum(of_old, of_new)[at]
-            yield RepeatedDay(table=title, day=day, earlier=earlier, share=round(np.nan_to_num(share), 4))
-
-
-def _in_common(days: Days, pairs: Counts, day: int) -> tuple[F64, F64]:
-    """For each other day, the share of its pairs that are among these, and of these that are among its.
-
-    It is not a number if too few can be compared.
-    """
-    both = days.by_day(np.isin(days.sampled.keys, pairs.keys))
-    theirs = days.by_day(days.sampled.keys <= pairs.limits.max(initial=0))
-    ours = pairs.keys.searchsorted(days.heads.limits, side="right")
-    is_other = (days.heads.days != day) & (days.heads.days != NO_DAY)
-    of_theirs, of_ours = (
-        np.where(is_other & (each >= _FEWEST_PAIRS), each, np.nan) for each in (theirs, ours)
-    )
-    return both / of_theirs, both / of_ours

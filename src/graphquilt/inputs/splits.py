@@ -76,7 +76,7 @@ class Snapshot(Frozen):
     """No table keeps an edge with a time before the first, or from the second on. Both count from 1970."""
     where: str = ""
     """The tables' conditions."""
-    reading: str = Field("", exclude_if=operator.not_)
+    reading: str = Field(default="", exclude_if=operator.not_)
     """A hash of how the tables were to be read, by which other flags are told from other files."""
     erased: str = ""
     """The digest of the list of erased nodes whose rows it leaves out."""

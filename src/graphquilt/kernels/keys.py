@@ -10,7 +10,7 @@ import pyarrow as pa
 from graphquilt.kernels.columns import I32, I64, U8, Columns, Ragged
 from graphquilt.kernels.compiling import inline, kernel
 from graphquilt.kernels.grouping import bounds_of, plain, scatter, spread, table_size, take
-from graphquilt.kernels.randomness import below, derive, mix
+from graphquilt.kernels.randomness import below, derive, mix, reseeded
 from graphquilt.kernels.simd import load_word, prefetch, prefetch_item, store_word
 
 _TOGETHER = 128
@@ -56,6 +56,11 @@ def _hash_keys(type_seeds: I64, types: I32, words: I64) -> I64:
     for row in range(len(words)):
         result[row] = mix(type_seeds[types[row]], words[row])
     return result
+
+
+def retyped(hashes: I64, name: str, other: str) -> I64:
+    """The hashes that these keys' ids would have in another type. Each has two, as a hash has lost a bit."""
+    return reseeded(hashes, _seed_of(name), _seed_of(other))
 
 
 @kernel("i4[::1](i8[::1], i8)")

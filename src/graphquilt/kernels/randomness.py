@@ -46,6 +46,16 @@ def hashes(seed: int, counters: I64) -> I64:
     return result
 
 
+def reseeded(mixed: I64, seed: int, other: int) -> I64:
+    """For each result of `mix` with one seed, the two that its counter may give with another."""
+    z = mixed.astype(np.uint64)[:, None] << np.uint64(1) | np.arange(2, dtype=np.uint64)
+    for shift, factor in ((31, 0x94D049BB133111EB), (27, 0xBF58476D1CE4E5B9), (30, 0x9E3779B97F4A7C15)):
+        z ^= z >> np.uint64(shift) ^ z >> np.uint64(2 * shift)
+        z -= np.uint64(seed % 2**64 if shift == 30 else 0)
+        z *= np.uint64(pow(factor, -1, 2**64))
+    return hashes(other, z.view(np.int64).ravel()).reshape(-1, 2)
+
+
 @kernel("f4[:, ::1](i8, i8[::1])")
 def random_vectors(seed: int, counters: I64) -> F32:
     """A random vector of about unit length for each counter."""

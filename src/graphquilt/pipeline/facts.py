@@ -116,6 +116,17 @@ class Foreseen(Frozen):
     """That with its own new targets."""
     reserved: "Foreseen | None" = Field(default=None, exclude_if=lambda reserved: not reserved)
     """The same of the latest rows that the continued run had and was not trained on."""
+    days: "dict[int, Foreseen]" = Field(default_factory=dict, exclude_if=lambda days: not days)
+    """The same of the weakest few days among the new rows, if those are of several."""
+
+
+class Misplaced(Frozen):
+    """Of the sampled ids that are new at one end of a relation, those that the other end's type had."""
+
+    new: int
+    misplaced: int
+    usual: float
+    """Their share among the ids that this end had."""
 
 
 class Survivors(Frozen):
@@ -202,6 +213,14 @@ class Census(Facts):
     """Both are for the relations that have times, by their `short_name`."""
     foreseen: dict[str, Foreseen] = Field(default_factory=dict)
     """For those of them that have enough new rows."""
+    misplaced: dict[str, Misplaced] = Field(default_factory=dict, exclude_if=lambda each: not each)
+    """For those of them in which such ids are most of the new ones, on any new day."""
+    expired_rows: dict[str, int] = Field(default_factory=dict, exclude_if=lambda each: not each)
+    """For the relations that have shrunk, and whose `overlaps` there is no room for."""
+    expired_nodes: dict[str, int] = Field(default_factory=dict, exclude_if=lambda each: not each)
+    """By the `short_name` of their type, the most that can have had only expired rows."""
+    erased_end: int | None = Field(default=None, exclude_if=lambda end: not end)
+    """The latest time, up to the continued run's `end`, of any row that has been erased since."""
     checksum: str = ""
     """A hash of the rows that were read. It does not depend on their order, or on the files that had them."""
     survivors: dict[str, dict[str, Survivors]] = Field(default_factory=dict)

@@ -10,7 +10,14 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Final, Self
 
-from graphquilt.checks.findings import EDGES_PER_HUB, FEWEST_NODES, CommonDays, ErasedNodes, reasons
+from graphquilt.checks.findings import (
+    EDGES_PER_HUB,
+    FEWEST_NODES,
+    MOST_TYPES,
+    CommonDays,
+    ErasedNodes,
+    reasons,
+)
 from graphquilt.pipeline.facts import (
     Census,
     Holdout,
@@ -85,8 +92,10 @@ def _common_days(tonight: Census, relation: str) -> CommonDays | None:
 def _expired(tonight: Census, relation: str, kind: str, nodes: int) -> float:
     """Of the relation's `nodes` of that type, the most that can have had only expired rows."""
     common = _common_days(tonight, relation)
-    if not common or not (share := common.expired_nodes.get(short_name(kind))):
-        return 0
+    if not common:
+        return min(tonight.expired_rows.get(short_name(relation), 0), nodes)
+    if not (share := common.expired_nodes.get(short_name(kind))):
+        return min(common.expired, nodes) if len(common.expired_nodes) == MOST_TYPES else 0
     sampled = common.sampled_nodes.get(short_name(kind), nodes)
     if sampled < nodes:
         share += _STANDARD_ERRORS * math.sqrt(share * (1 - share) * (1 / sampled - 1 / nodes))
@@ -115,7 +124,12 @@ def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iter
         expired = sum(
             _excused(tonight, name, kind, each.get(kind, 0)) for name, each in before.connected.items()
         )
-        what, expired = f"nodes of type {_quoted(kind)}", expired + _erased(tonight, "")
+        others = before.edges.keys() - before.connected.keys()
+        expired = max(expired, tonight.expired_nodes.get(short_name(kind), 0)) + _erased(tonight, "")
+        for name in others if tonight.erased else ():
+            if short_name(kind) in tonight.erased.get(short_name(name), {}):
+                expired += _erased_nodes(tonight, name, kind).nodes
+        what = f"nodes of type {_quoted(kind)}"
         yield from _shrinkage(what, limits, before=count, after=tonight.nodes.get(kind, 0), expired=expired)
     for relation, by_type in tonight.connected.items():
         for kind, count in before.connected.get(relation, {}).items():
@@ -134,7 +148,7 @@ def _fewer_edges(tonight: Census, before: Census, limits: CheckSettings) -> Iter
                 limits,
                 before=count,
                 after=tonight.edges.get(relation, 0),
-                expired=_erased(tonight, relation),
+                expired=_erased(tonight, relation) + tonight.expired_rows.get(short_name(relation), 0),
             )
 
 
@@ -166,6 +180,8 @@ def _larger_hubs(tonight: Census, before: Census, limits: CheckSettings) -> Iter
             of_a_few = _gain_of_a_few(hubs, rows, rows_before)
             declared = _declared_turnover(relation, limits) or 0
             gain = max(of_a_few - declared, min(gain, of_all) - (declared if is_state else 0))
+        if overlap := tonight.overlaps.get(short_name(relation)):
+            gain -= overlap.in_large_orders / rows
         if gain > max(limits.max_hub_gain, limits.ignored_loss / rows, _STANDARD_ERRORS / math.sqrt(rows)):
             yield (
                 f"a few nodes have gained {gain:.0%} of all the edges of relation {_quoted(relation)} "
@@ -210,6 +226,8 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
             (tonight.distinct.by_relation[relation], growth * before.distinct.by_relation[relation], noise)
         ]
         if common := _common_days(tonight, relation):  # An edge that recurs at another time is no repeat.
+            if not common.distinct_before:
+                continue
             share_before = common.distinct_before / max(rows_before - common.expired, common.distinct_before)
             if common.distinct / rows >= (1 - limits.max_shrink) * share_before:
                 continue
@@ -290,6 +308,13 @@ def _other_ids(tonight: Census, before: Census, limits: CheckSettings) -> Iterat
         return
     for kind in tonight.other_kind_of_id:
         yield f"the ids of type {_quoted(kind)} have changed between integers and strings"
+    for relation, ids in tonight.misplaced.items():
+        if ids.misplaced >= 2 * FEWEST_NODES and ids.misplaced / ids.new > ids.usual + 1 / 2:
+            yield (
+                f"of {ids.new:,} sampled ids that are new at one end of relation {relation!r}, "
+                f"{ids.misplaced:,} are old ids of the other end: are its columns swapped? "
+                "If not, promote the run"
+            )
     allowed = f"(max_renamed allows {100 * limits.max_renamed:g}%)"
     for relation, edges in tonight.edges.items():
         if (overlap := tonight.overlaps.get(short_name(relation))) and (rewritten := overlap.rewritten):

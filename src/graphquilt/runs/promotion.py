@@ -179,6 +179,7 @@ def _why_earlier(run: RunRecord, tonight: Census | None, current: RunRecord) -> 
         # A log that has dwindled may not be believed as far tonight as it was last night.
         if tonight.first_stray <= current.newest_edge:
             newest = _most_believed(tonight)
+        newest = max(newest, tonight.erased_end or newest)
         if current.newest_edge - newest > SAME_END:
             lag = timedelta(seconds=current.newest_edge - newest)
             return f"its newest edge is older than that of run {current.id}, by {lag}: {_AS_A_BACKFILL}"

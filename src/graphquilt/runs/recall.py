@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple, Self, TypeAlias
 
-from graphquilt.checks.findings import FEWEST_NODES
+from graphquilt.checks.findings import FEWEST_NODES, day_of
 from graphquilt.pipeline.facts import DayHits, Foreseen, Holdout, Recall, short_name
 
 _FEWEST_EDGES = 100
@@ -24,6 +24,8 @@ Those of fewer must then lead by one standard error, if there are `_FEWEST_EDGES
 _OF_RESERVED = 0.5
 """Reserved rows share their baskets with trained ones, so new rows are expected to have only this share of
 their lead."""
+_AS_FAR = 2
+"""Two exams are alike if one looks up to so many times as far ahead."""
 _DAILY_SWING = 0.5
 """Each run has other newest edges, so a sound one may lose this share of their recall."""
 
@@ -73,15 +75,20 @@ def lower_recall(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator
 
 
 def lower_forecast(tonight: Holdout, before: Holdout, max_loss: float) -> Iterator[str]:
-    """A wrecked day is a small part of the random sample, and all of the newest edges."""
+    """A wrecked day is a small part of the random sample, and all of the newest edges.
+
+    If tonight's exam looks much further ahead, nothing is expected of the edges that lie further off.
+    """
     if not (tonight.newest and before.newest):
         return
     ours, theirs = tonight.newest.by_relation, before.newest.by_relation
+    near, far = before.newest.days, tonight.newest.days
+    comparable = min(_AS_FAR * near / far, 1) if near and far else 1
     relations = sorted(ours.keys() & theirs.keys())
     groups = {"": relations} | {f" of relation {short_name(name)!r}": [name] for name in relations}
     for title, names in groups.items():
         edges, now, then, noise = _forecasts([(ours[name], theirs[name]) for name in names])
-        allowed = _allowed_fall(then, noise, max_loss)
+        allowed = (1 - comparable) * then + _allowed_fall(comparable * then, noise, max_loss)
         if edges >= _FEWEST_NEWEST and then - now > allowed:
             fall = f"from {then:.3f} to {now:.3f} (a fall of {allowed:.3f} is allowed)"
             yield f"recall on the newest edges{title} fell {fall}"
@@ -100,6 +107,7 @@ class Leads(NamedTuple):
         known, undecided = dict(self.known), dict(self.undecided)
         for name, ours in night.items():
             pooled, theirs = _pooled_lead(undecided.pop(name, None), ours), known.get(name)
+            pooled = pooled.model_copy(update={"days": {}})
             if _beats_chance(pooled):
                 known[name] = _pooled_lead(theirs if theirs and _beats_chance(theirs) else None, pooled)
             elif pooled.sources >= _ENOUGH_SOURCES or _should_beat_chance(pooled, theirs, 0):
@@ -110,16 +118,21 @@ class Leads(NamedTuple):
 
 
 def lower_foresight(tonight: Mapping[str, Foreseen], before: Leads, max_loss: float) -> Iterator[str]:
-    """New rows must beat chance, where there are enough to tell."""
+    """New rows must beat chance, where there are enough to tell. So must those of each new day."""
     for name, ours in sorted(tonight.items()):
         theirs = before.known.get(name)
-        for found in () if _beats_chance(ours) else (ours, _pooled_lead(before.undecided.get(name), ours)):
+        whole = () if _beats_chance(ours) else (ours, _pooled_lead(before.undecided.get(name), ours))
+        days = [
+            (f" of {day_of(day)}", each.model_copy(update={"reserved": ours.reserved}))
+            for day, each in ours.days.items()
+        ]
+        for when, found in [*(("", each) for each in whole), *days]:
             if not _beats_chance(found) and _should_beat_chance(found, theirs, max_loss):
                 lead = f"fell from {theirs.lead:.3f} to" if theirs else "is"
                 yield (
-                    f"the new rows of relation {name!r} fit their sources no better than each other's: their "
-                    f"lead in cosine {lead} {found.lead:.3f}. If they are right, one promote settles that, "
-                    "and a max_recall_loss of 1 turns the check off"
+                    f"the new rows of relation {name!r}{when} fit their sources no better than each other's: "
+                    f"their lead in cosine {lead} {found.lead:.3f}. If they are right, one promote settles "
+                    "that, and a max_recall_loss of 1 turns the check off"
                 )
                 break
 

@@ -35,11 +35,19 @@ from graphquilt.runs import erasures, forgetting, promotion, sharing, undated
 from graphquilt.runs.copies import are_readable
 from graphquilt.runs.dates import date_of_id
 from graphquilt.runs.exporting.records import ExportRecord, require_relation
-from graphquilt.runs.ledger import LEADER, Ledger, Stored, clock_key, named_step_key, past_key, run_key
+from graphquilt.runs.ledger import (
+    FORGOTTEN,
+    LEADER,
+    Ledger,
+    Stored,
+    clock_key,
+    named_step_key,
+    past_key,
+    run_key,
+)
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
 from graphquilt.runs.records import (
-    FORGOTTEN,
     SPACE_PREFIX,
     PastRun,
     RecordChanges,

@@ -55,7 +55,7 @@ def recall(
     hashes, ends = np.empty((2, 0), np.int64)
     if new:
         hashes = keys.hashes(list(labels.types))
-        ends = np.flatnonzero(can_drift(history, np.isin(hashes, np.append(new.sources, new.targets))))
+        ends = np.flatnonzero(can_drift(history, np.isin(hashes, new.hashes)))
 
     ranks = np.concatenate([landmarks, turning, drawn, ends])
     rows = history.rows[ranks]

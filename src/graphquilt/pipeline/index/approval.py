@@ -6,6 +6,7 @@ from graphquilt.method import tuning
 from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.pipeline.facts import SAME_END
 from graphquilt.pipeline.history import last_run
+from graphquilt.pipeline.index.dated import Excused
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.index.reserve import unseen_last_night
@@ -17,7 +18,7 @@ class Approved(Facts):
 
 
 @step("index", per="run")
-def approve(task: Task, labels: Labels, counts: NodeCounts) -> Approved | Replan:
+def approve(task: Task, labels: Labels, counts: NodeCounts, excused: Excused | None) -> Approved | Replan:
     """Check that the layout has room for the nodes, and that the run can continue the last one as planned."""
     counted = task.spec.model_copy(update={"nodes": sum(counts.by_type_code)})
     needed = layout(counted)
@@ -25,7 +26,7 @@ def approve(task: Task, labels: Labels, counts: NodeCounts) -> Approved | Replan
         tasks = f"{needed.shards:,} shard(s) and {needed.partitions:,} partition(s)"
         tasks += f", and a frame in {needed.pieces:,} piece(s)," if needed.pieces > 1 else ""
         return Replan(counted, f"its {counted.nodes:,} nodes need {tasks} to keep to task_memory_gib")
-    if task.spec.follows and _ends_earlier(labels, task.spec.previous_end):
+    if task.spec.follows and _ends_earlier(labels, excused, task.spec.previous_end):
         afresh = task.spec.model_copy(update={"continuation": "space", "previous_is_later": True})
         return Replan(afresh, "the previous run has later edges")
     if task.spec.continues and unseen_last_night(task) is None:
@@ -47,8 +48,9 @@ def plan_to_forget(spec: RunSpec, labels: Labels, *, has_lost_rows: bool) -> Rep
     return Replan(spec.model_copy(update={"continuation": "forget"}), "it is time to forget erased rows")
 
 
-def _ends_earlier(labels: Labels, previous_end: int | None) -> bool:
-    return previous_end is not None and UNDATED < labels.period.lenient_end < previous_end - SAME_END
+def _ends_earlier(labels: Labels, excused: Excused | None, previous_end: int | None) -> bool:
+    end = max(labels.period.lenient_end, (excused and excused.end) or UNDATED)
+    return previous_end is not None and UNDATED < end < previous_end - SAME_END
 
 
 def _reason_to_recut(task: Task, labels: Labels, counts: NodeCounts) -> str | None:

@@ -10,7 +10,7 @@ from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.approval import Approved, has_churned, plan_to_forget
 from graphquilt.pipeline.index.dated import Excused, Findings
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares, count_distinct
-from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen
+from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen, misplaced
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
 
@@ -55,6 +55,10 @@ def census(
         dated=dated.logs if dated else {},
         overlaps=dated.overlaps if dated else {},
         foreseen=foreseen(new_rows, their_ends, labels) if new_rows and their_ends else {},
+        misplaced=misplaced(new_rows, their_ends, labels) if new_rows and their_ends else {},
+        expired_rows=dated.expired_rows if dated else {},
+        expired_nodes=dated.expired_nodes if dated else {},
+        erased_end=excused.end if excused else None,
         checksum=labels.checksum,
         survivors=counts.survivors,
         renamed=tonight.compare(last_night, labels.relations_with_edges, list(labels.types)),

@@ -10,7 +10,7 @@ import numpy as np
 from graphquilt.checks.counts import HEAD, NO_DAY, PAIRS, Counts, hash_of
 from graphquilt.checks.feeds import Scope, feeds_of
 from graphquilt.checks.findings import ErasedNodes, Log, Overlap
-from graphquilt.checks.overlap import Night, compare, erased_nodes, log_of, new_rows
+from graphquilt.checks.overlap import Night, compare, erased_nodes, log_of, most_expired
 from graphquilt.checks.sample_of_0_5 import SECTIONS_IN_0_5, night_of_0_5
 from graphquilt.dataflow import Cached, Kept, Outputs, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import pack_sections, read_columns, unpack_sections
@@ -19,7 +19,7 @@ from graphquilt.method.expiry import Expiry
 from graphquilt.method.recency import DAY
 from graphquilt.pipeline.facts import largest_that_fit, short_name, with_short_names
 from graphquilt.pipeline.history import SEVERAL_EDGES, last_run
-from graphquilt.pipeline.index.foresight import NewRows
+from graphquilt.pipeline.index.foresight import NewRows, Questions
 from graphquilt.pipeline.index.kept import Stock
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.parse import SplitCounts
@@ -28,8 +28,6 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
-_NEW_ROWS_OF_A_RELATION: Final = 256, 1024
-_NEW_ROWS: Final = 32_768
 _MOST_LOGGED_RELATIONS: Final = 1024
 _MOST_LOGS: Final = 1024
 """Beyond so many pairs of a relation and a feed, each feed is listed only once."""
@@ -43,6 +41,8 @@ class Findings(Frozen):
     logs: dict[str, Log]
     overlaps: dict[str, Overlap]
     has_lost_rows: bool
+    expired_rows: dict[str, int]
+    expired_nodes: dict[str, int]
 
 
 class Merged(Outputs):
@@ -81,7 +81,8 @@ def _read_and_erased(merged: Counts, labels: Labels) -> tuple[Counts, Counts]:
 
 class Excused(Frozen):
     nodes: dict[str, dict[str, ErasedNodes]]
-    """As in the `Census`."""
+    end: int | None
+    """Both are as in the `Census`."""
 
 
 @step("index", per="run")
@@ -95,7 +96,9 @@ def count_erased(task: Task, labels: Labels, merged: Counts) -> Excused:
         }
         for name, ours, theirs in ((name, read.of_relation(name), erased.of_relation(name)) for name in sizes)
     }
-    return Excused(nodes=largest_that_fit(found, with_short_names(sizes)))
+    last_end = task.spec.previous_end or 0
+    end = min(int(erased.times[erased.days <= last_end // DAY].max(initial=0)), last_end)
+    return Excused(nodes=largest_that_fit(found, with_short_names(sizes)), end=end or None)
 
 
 class Compared(Outputs):
@@ -111,36 +114,41 @@ def compare_days(task: Task, labels: Labels, merged: Counts) -> Compared:
     tonight = Night(_scope(task, labels), read)
     last = _last_night(task)
     feeds = feeds_of(tonight.scope, (last or tonight).scope)
-    logs, overlaps, fronts, moves, new_ends = {}, {}, {}, {}, [NewRows.empty()]
-    most_new = np.clip(_NEW_ROWS // max(len(labels.dated_relations), 1), *_NEW_ROWS_OF_A_RELATION)
-    for name in sorted(labels.relations_with_edges, key=lambda name: -labels.relations[name].count):
+    logs, overlaps, fronts, moves = {}, {}, {}, {}
+    questions = Questions(len(labels.dated_relations))
+    is_expired = np.zeros(len(last.counts.keys) if last else 0, np.bool_)
+    sizes = dict.fromkeys((last and last_run(task).relations) or (), 0) | labels.rows
+    shrunken = {}
+    for name in sorted(sizes, key=lambda name: -sizes[name]):
         ours, theirs = tonight.of_relation(name), last.of_relation(name) if last else None
         if log := log_of(ours, theirs, feeds):
             logs[short_name(name)] = log
-        if theirs and (found := compare(ours, theirs, feeds, name, erased.of_relation(name))):
-            overlaps[short_name(name)] = _with_short_types(found.overlap)
-            if found.fronts:
-                fronts[name], moves[name] = found.fronts, found.moves
-        if (
-            log
-            and theirs
-            and task.spec.follows
-            and sum(len(each.sources) for each in new_ends) < 2 * _NEW_ROWS
-        ):
+        if not (last and theirs and (found := compare(ours, theirs, feeds, name, erased.of_relation(name)))):
+            continue
+        overlaps[short_name(name)] = _with_short_types(found.overlap)
+        is_expired[last.counts.places_of(name)] = found.is_expired
+        if (common := found.overlap.common) and sizes[name] < common.rows_before + common.expired:
+            shrunken[short_name(name)] = common.expired
+        if found.fronts:
+            fronts[name], moves[name] = found.fronts, found.moves
+        if log and task.spec.follows and questions.has_room:
             code = labels.dated_relations.index(name)
-            new_ends.append(NewRows.of(code, new_rows(ours, theirs), most_new, are_old=False))
-            new_ends.append(NewRows.of(code, _reserved_rows(task, theirs), most_new, are_old=True))
-    sizes = with_short_names(labels.rows)
+            questions.add(code, found.new, _reserved_rows(task, theirs), theirs)
+    listed = _fitting_overlaps(overlaps, with_short_names(sizes))
+    unlisted = {name: rows for name, rows in shrunken.items() if rows and name not in listed}
+    expired = {kind: most_expired(last.counts, is_expired, kind) for kind in last.scope.types} if last else {}
     expiries = list(labels.reach.expiries(last_run(task).reach)) if last else []
     findings = Findings(
         logs=_fitting_logs(logs),
-        overlaps=_fitting_overlaps(overlaps, sizes),
+        overlaps=listed,
         has_lost_rows=last is not None and _has_lost_rows(tonight.counts, last.counts, expiries),
+        expired_rows=largest_that_fit(unlisted, unlisted),
+        expired_nodes={short_name(kind): nodes for kind, nodes in expired.items() if nodes},
     )
     scope = tonight.scope.model_copy(update={"fronts": fronts, "moves": moves})
     [packed] = pack_sections(Shuffle(tonight.counts, np.array([0, len(tonight.counts.keys)])))
     counts = task.blobs.put_sections(task.space, [scope.model_dump_json().encode(), packed])
-    return Compared(counts, findings, NewRows.concatenated(new_ends))
+    return Compared(counts, findings, questions.rows())
 
 
 def _reserved_rows(task: Task, last: Night) -> Counts:

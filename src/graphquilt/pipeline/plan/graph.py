@@ -130,7 +130,7 @@ def _index(
         compared = compare_days(labels=labels, merged=merged) if has_times else None
         excused = count_erased(labels=labels, merged=merged) if has_new_erasures else None
     new_rows = compared.new_rows if compared and spec.follows else None
-    approved = approve(labels=labels, counts=total(numbered.counts))
+    approved = approve(labels=labels, counts=total(numbered.counts), excused=excused)
     held = (kept_cut.collect if spec.keeps_cut else collect_by_shard)(
         announced=numbered.announced,
         routed=routed.arcs,
