@@ -253,7 +253,6 @@ def test_a_repeat_gives_a_running_run_no_more_time(nights):
 
 
 def test_a_queued_night_counts_the_erasures_since_the_night_that_it_comes_to_continue(nights):
-    nights.publish("mon")
     erase = partial(nights.command, "erase", "node", "--ids", str(ids := nights.folder / "ids.txt"))
     ids.write_text("x\n")
     assert erase().exit_code == 0
