@@ -38,6 +38,10 @@ _KEYS_OF_A_SPLIT: Final = 1 << 18
 _KEYS_OF_ALL_SPLITS: Final = 1 << 20
 _KEYS_OF_ALL_SHARDS: Final = 1 << 18
 """Of each kind. A split gives fewer if there are many, which then share each day."""
+_MOST_ROWS: Final = 1 << 19
+"""Sampled in a night, however many days and relations it has. One task holds them, at about 2 kB each."""
+_ROWS_OF_ANY_SHARD: Final = 1 << 14
+_FEWEST_OF_AN_OLD_DAY: Final = 2
 _ROWS_AT_ONCE: Final = 1 << 19
 FEWEST_NEWEST: Final = 8
 _HALVINGS: Final = 64
@@ -89,17 +93,34 @@ class Counts(Columns):
 
     def of_a_shard(self, shards: int) -> Self:
         """Merged, and so small that one task can take those of all the shards. Each has whole days."""
-        return self._within(_KEYS_OF_ALL_SHARDS // shards)
+        return self._within(_KEYS_OF_ALL_SHARDS // shards).thinned(
+            max(_MOST_ROWS // shards, _ROWS_OF_ANY_SHARD)
+        )
 
     def of_a_night(self) -> Self:
         """Merged, as small as a run keeps them, and in order of relation."""
-        found = self._within(_KEYS_OF_A_NIGHT)
+        found = self._within(_KEYS_OF_A_NIGHT).thinned(_MOST_ROWS)
         return found.take(np.lexsort((found.keys, found.days, found.tables, found.kinds, found.relations)))
 
     def _within(self, keys: int) -> Self:
         is_head = (self.keys == HEAD) & (self.kinds == PAIRS)
         days, _ = distinct(combined(self.tables[is_head], self.relations[is_head], self.days[is_head]))
         return self.merged(_share_out(keys, len(days), _FEWEST_OF_A_DAY))
+
+    def thinned(self, most: int) -> Self:
+        """With about so many sampled rows. The latest days keep half, and the others sample at one rate."""
+        days = self.days[(self.kinds == ROWS) & (self.keys != HEAD)]
+        if len(days) <= most:
+            return self
+        is_old = (self.days <= np.sort(days)[-1 - most // 2]) & (self.days != NO_DAY)
+        _, samples = distinct(combined(self.tables, self.relations, self.days))
+        rows = np.bincount(samples, self.rows * (is_old & (self.kinds == ROWS) & (self.keys == HEAD)))
+        ones_in = np.minimum(
+            4 * int(rows.sum()) // max(most, 1), rows.astype(np.int64) // _FEWEST_OF_AN_OLD_DAY
+        )
+        halvings = np.frexp(ones_in.clip(min=1))[1].astype(np.int64) - 1
+        limits = np.minimum(self.limits, EVERY_KEY >> halvings[samples])
+        return replace(self, limits=limits).where(self.keys <= limits)
 
     def of_relation(self, name: str) -> Self:
         return self.take(self.places_of(name))
@@ -195,7 +216,7 @@ def count(blocks: Iterable[Edges], table: int, splits: int = 1, of_its_table: in
         days = np.union1d(days, of_days[firsts])
         most = _share_out(keys, len(days), fewest)
         found = Counts.concatenated([found, *_samples(edges, firsts, groups, most)]).merged(most)
-    return replace(found, tables=np.full_like(found.tables, table))
+    return replace(found, tables=np.full_like(found.tables, table)).thinned(_MOST_ROWS // 2)
 
 
 def _samples(edges: Edges, firsts: I32, groups: I32, most: int) -> Iterator[Counts]:

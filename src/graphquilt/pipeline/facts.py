@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from collections import Counter
 from collections.abc import Mapping
 from typing import NamedTuple, Self, TypeVar
 
@@ -20,6 +21,7 @@ SAME_END = 3600
 
 # Facts must fit in one value of the catalog, and the names of types and relations alone can fill that.
 _LARGEST_CENSUS_BYTES = 256 << 10
+_ROOM_OF_A_CENSUS = 512 << 10
 _LARGEST_LISTING_BYTES = 64 << 10
 _SHORT_NAME_BYTES = 32
 _HASH_DIGITS = 12
@@ -257,7 +259,22 @@ class Census(Facts):
         renamed = largest_that_fit(short.renamed, short.edges)
         foreseen = {name: each.model_copy(update={"reserved": None}) for name, each in self.foreseen.items()}
         shorter = {"connected": connected, "survivors": survivors, "renamed": renamed, "foreseen": foreseen}
-        return short.model_copy(update=shorter | {"undated": None})
+        short = short.model_copy(update=shorter | {"undated": None})
+        if short.distinct and len(to_json(short)) > _ROOM_OF_A_CENSUS:
+            largest = largest_that_fit(short.distinct.by_relation, short.edges)
+            distinct = short.distinct.model_copy(update={"by_relation": largest})
+            return short.model_copy(update={"distinct": distinct})
+        return short
+
+    def _tables_with_sums(self) -> list[Tally]:
+        """The first has the erased rows of all, by `short_name`. Nothing needs them by table."""
+        sums = Counter[str]()
+        for table in self.tables:
+            sums.update(with_short_names(table.erased))
+        return [
+            each.model_copy(update={"erased": {} if at else dict(sums)})
+            for at, each in enumerate(self.tables)
+        ]
 
     @property
     def has_short_names(self) -> bool:
@@ -276,6 +293,7 @@ class Census(Facts):
             "renamed": with_short_names(renamed),
             "other_kind_of_id": [short_name(name) for name in self.other_kind_of_id],
             "at_hubs": with_short_names(self.at_hubs),
+            "tables": self._tables_with_sums(),
         }
         if self.distinct:
             by_relation = with_short_names(self.distinct.by_relation)

@@ -116,7 +116,8 @@ def _excused(tonight: Census, relation: str, kind: str, nodes: int) -> float:
 
 def _erased(tonight: Census, relation: str) -> int:
     """How many rows it lacks because `erase` has named their nodes since the run that it is compared with."""
-    return sum(with_short_names(table.erased).get(short_name(relation), 0) for table in tonight.tables)
+    names = {relation, short_name(relation)}
+    return sum(table.erased.get(name, 0) for table in tonight.tables for name in names)
 
 
 def _fewer_nodes(tonight: Census, before: Census, limits: CheckSettings) -> Iterator[str]:
@@ -218,6 +219,8 @@ def _repeats(tonight: Census, before: Census, limits: CheckSettings) -> Iterator
     for relation, rows in tonight.edges.items():
         if not rows or not (rows_before := before.edges.get(relation)):
             continue
+        if relation not in tonight.distinct.by_relation or relation not in before.distinct.by_relation:
+            continue  # A census had no room for it.
         growth = rows / rows_before
         noise = math.hypot(
             tonight.distinct.error(relation, rows), growth * before.distinct.error(relation, rows_before)
