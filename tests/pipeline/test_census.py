@@ -7,6 +7,7 @@ import pytest
 
 from graphquilt.driver.executor import LONGEST_OUTCOME_BYTES
 from graphquilt.errors import BadInputError
+from graphquilt.inputs.rows import Tally
 from graphquilt.pipeline.facts import Census
 from graphquilt.runs.checks import Figures, concerns
 from graphquilt.settings import CheckSettings
@@ -82,3 +83,12 @@ def test_a_night_whose_names_were_shortened_is_compared_with_one_whose_names_wer
     assert not concerns(Figures(1, whole.fitting()), Figures(1, whole), CheckSettings())
     assert not concerns(Figures(1, whole), Figures(1, whole.fitting()), CheckSettings())
     assert len(concerns(Figures(1, fewer.fitting()), Figures(1, whole), CheckSettings())) == 1
+
+
+def test_an_erasure_in_every_relation_of_several_tables_fits_and_still_excuses():
+    before = Census(nodes={"node": 9}, edges=dict.fromkeys(long_names(4096).tolist(), 100))
+    erased = dict.fromkeys(before.edges, 10)
+    table = Tally(table="t", rows=1, skipped=0, edges=1, limit=0, example=None, erased=erased)
+    tonight = Census(nodes={"node": 9}, edges=dict.fromkeys(before.edges, 50), tables=[table] * 5).fitting()
+    assert len(tonight.model_dump_json()) < LONGEST_OUTCOME_BYTES / 2
+    assert not concerns(Figures(1, tonight), Figures(1, before.fitting()), CheckSettings())

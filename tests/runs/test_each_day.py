@@ -4,7 +4,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+from graphquilt.checks.counts import HEAD, ROWS, Counts
+from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall
+from graphquilt.published.format import Manifest
 from graphquilt.runs.recall import lower_forecast
 from support.nights import shuffled
 from tests.earlier_homes import command
@@ -150,3 +153,16 @@ def test_less_is_expected_of_an_exam_that_looks_further_ahead(days, recall, is_h
         return Holdout(edges=0, held_out=0, seen_before=0, newest=newest)
 
     assert bool(list(lower_forecast(holdout(days, recall), holdout(1, 0.62), 0.1))) == is_held
+
+
+def test_a_long_log_is_sampled_thinly_and_still_judged(chain, monkeypatch):
+    monkeypatch.setattr("graphquilt.checks.counts._MOST_ROWS", 4000)
+    rows = edges(*(columns := rows_of(range(301), 60)))
+    days = columns[2]
+    assert not chain.night(rows.filter(days < 300))
+    assert "has lost 100% of its rows" in chain.night(rows.filter(days // 1 != 20))
+    assert not chain.night(rows.filter(days >= 1))
+    sample = Manifest.read(chain.blobs, chain.latest.manifest).row_sample
+    [packed] = chain.blobs.read_sections([(sample, 1)])
+    counts = unpack_sections(Counts, [packed]).rows
+    assert np.count_nonzero((counts.kinds == ROWS) & (counts.keys != HEAD)) < 6000

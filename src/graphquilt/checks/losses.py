@@ -209,7 +209,10 @@ class Losses:
         for found in stretches(pairs, is_gone, _GONE_BY_CHANCE):
             older = is_gone[pairs.times < found.first]
             is_in = (pairs.times >= found.first) & (pairs.times <= found.last) & is_gone
-            if np.count_nonzero(~older) >= max(FEWEST_NODES, int(older.sum())):
+            is_in[is_in] = ~self._are_erased(pairs.where(is_in))
+            if is_in.sum() >= FEWEST_NODES and np.count_nonzero(~older) >= max(
+                FEWEST_NODES, int(older.sum())
+            ):
                 count = round((EVERY_KEY / pairs.limits[is_in]).sum())
                 yield Gap(table=self._feed.title, within=found[:2], share=found.share, count=count)
 
