@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_queued_night_counts_the_erasures_since_the_night_that_it_comes_to_continue`.
+**Test.** `test_a_night_counts_the_erasures_since_the_night_that_it_comes_to_continue`.

@@ -4,10 +4,12 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+import graphquilt
 from graphquilt.checks.counts import HEAD, ROWS, Counts
 from graphquilt.dataflow.transport import unpack_sections
 from graphquilt.pipeline.facts import Forecast, Holdout, Recall
 from graphquilt.published.format import Manifest
+from graphquilt.runs import submission
 from graphquilt.runs.recall import lower_forecast
 from support.nights import shuffled
 from tests.earlier_homes import command
@@ -166,3 +168,24 @@ def test_a_long_log_is_sampled_thinly_and_still_judged(chain, monkeypatch):
     [packed] = chain.blobs.read_sections([(sample, 1)])
     counts = unpack_sections(Counts, [packed]).rows
     assert np.count_nonzero((counts.kinds == ROWS) & (counts.keys != HEAD)) < 6000
+
+
+def test_a_night_counts_the_erasures_since_the_night_that_it_comes_to_continue(tmp_path, monkeypatch):
+    shop, (shoppers, products, days) = Shop(tmp_path / "home"), rows_of(range(5))
+    returns = edges(np.where(shoppers % 3, shoppers, 9999), products, days, relation="returned")
+    rows = joined(edges(shoppers, products, days), returns)
+
+    def erase(shopper):
+        (ids := tmp_path / "ids.txt").write_text(f"{shopper}\n")
+        command(shop.home, "erase", "shopper", "--ids", ids)
+
+    def promote(point):
+        if point == "before-submission":
+            command(shop.home, "promote", "n1")
+
+    assert not shop.night(rows, day=4)
+    erase(shoppers[0])
+    graphquilt.embed(rows, shop.home, run_id=f"n{next(shop.ids)}", promote=False, workers=1).close()
+    erase(9999)
+    monkeypatch.setattr(submission, "crash_point", promote)
+    assert not shop.night(rows, day=5)

@@ -1,7 +1,6 @@
 """Old input keeps its place in the order however its first submission ended, and a client's waits end."""
 
 import json
-from functools import partial
 
 import pytest
 
@@ -250,16 +249,3 @@ def test_a_command_keeps_a_hold_that_the_catalog_still_honours_until_it_has_anot
 def test_a_repeat_gives_a_running_run_no_more_time(nights):
     run = nights.submit("mon", deadline=1000)
     assert nights.submit("mon", deadline=1000).terms == run.terms
-
-
-def test_a_queued_night_counts_the_erasures_since_the_night_that_it_comes_to_continue(nights):
-    erase = partial(nights.command, "erase", "node", "--ids", str(ids := nights.folder / "ids.txt"))
-    ids.write_text("x\n")
-    assert erase().exit_code == 0
-    tuesday = nights.submit("tue")
-    ids.write_text("y\n")
-    assert erase().exit_code == 0
-    wednesday = nights.submit("wed")
-    nights.complete(tuesday)
-    snapshot = nights.writer(wednesday).continue_current().spec.snapshot
-    assert snapshot.erased != snapshot.erased_before == tuesday.spec.snapshot.erased
