@@ -18,6 +18,7 @@ from graphquilt.method.recency import DAY
 _RECENT_DAYS: Final = 28
 _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
+_LONGER: Final = DAY // 4
 _MOST_DAYS: Final = 128
 _FEWEST_ROWS: Final = 20
 _NOTABLE: Final = 0.1
@@ -46,7 +47,9 @@ class NewDays:
         is_late &= rows.days >= then.heads.days[then.heads.days != NO_DAY][0]
         places = np.flatnonzero((rows.days != NO_DAY) & (is_late | (rows.times > then.end)))
         places = places[np.argsort(rows.keys[places])]
-        days = (then.end - DAY // 2) // DAY - (then.end - rows.times[places]) // DAY
+        # The last day may go on for a few hours longer than the last run's did.
+        last = max((tonight.rows.end - then.end + DAY - _LONGER) // DAY, 1)
+        days = (then.end - DAY // 2) // DAY + np.minimum(-((then.end - rows.times[places]) // DAY), last)
         return cls(rows.take(places), tonight.rows.weights[places], days, then)
 
     def each(self) -> Iterator[tuple[int, Mask]]:
