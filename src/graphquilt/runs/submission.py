@@ -82,7 +82,6 @@ SNAPSHOT_TRIES: Final = 3
 _CHECK_HOLD_SECONDS: Final = 1.0
 _UNREADABLE_SECONDS: Final = 900.0
 """How long disks that answer may fail to read a file before it counts as lost."""
-_REWRITTEN: Final = "some of its files are gone or rewritten"
 _LAYOUT_SLACK: Final = 0.1
 """A graph whose size wavers by this share keeps its layout, and so its cut and its cache."""
 
@@ -176,7 +175,8 @@ class Submitter:
             if self._ledger.receipts(run, PARTITION_STEP):
                 return False
             check_reading(request, self._config.input, run)
-            if self._ledger.stop(stored, "failed", _REWRITTEN, expect={}, bad_input=True):
+            reason = "some of its files are gone or rewritten"
+            if self._ledger.stop(stored, "failed", reason, expect={}, bad_input=True, file_changed=True):
                 return True
         return stored is None
 
@@ -618,5 +618,4 @@ def _timed_from(run: RunRecord) -> float:
 
 def has_lost_its_files(ledger: Ledger, run: RunRecord) -> bool:
     """As to a compaction, before it had saved a partition."""
-    endings = "it has changed since the snapshot was taken", "no such object", _REWRITTEN
-    return (run.reason or "").endswith(endings) and ledger.failed_on_bad_input(run)
+    return run.file_changed and ledger.failed_on_bad_input(run)
