@@ -6,7 +6,7 @@
 
 **Cause.** That of jh7: the read took such a store's miss for a loss.
 
-**Fix.** A read that misses a precious blob asks which disks are listed before it says that. See [there, away or gone](../there-away-or-gone.md).
+**Fix.** A read that misses a precious blob asks which disks are listed before it says that. The server had the same mistake, and now turns to a night alone only if its step is gone. See [there, away or gone](../there-away-or-gone.md).
 
 **Cost.** A read of a blob that is really gone asks the stores three times, and not once.
 

@@ -409,7 +409,9 @@ def test_a_leader_confirms_a_stored_graph_whose_confirmation_it_does_not_find(le
         thread.join()
 
 
-@pytest.mark.parametrize("waiting_for", [None, "waiting for 2 storage nodes: No space left on device"])
+@pytest.mark.parametrize(
+    "waiting_for", [None, "waiting for a worker", "waiting for 2 storage nodes: No space left on device"]
+)
 def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, monkeypatch, waiting_for):
     monkeypatch.setattr(retention, "clean_up", clean_up := Mock())
     monkeypatch.setattr(upkeep, "Inventory", lambda *_: Mock(all_kept=list))
@@ -420,7 +422,8 @@ def test_a_run_that_waits_has_leftovers_and_surplus_copies_freed(ledger, elect, 
     leader._clean_up()
     leader._clean_up()
     leader._upkeep._scrub()
-    assert (clean_up.call_count, blobs.trim.call_count) == ((2, 1) if waiting_for else (1, 0))
+    assert clean_up.call_count == (2 if waiting_for else 1)
+    assert blobs.trim.call_count == ("No space" in (waiting_for or ""))
     assert not blobs.repair.called
 
 

@@ -215,6 +215,8 @@ def test_a_lost_overlay_is_reported_stops_no_reader_and_is_made_again(tmp_path):
         tip = Steps(ledger).tip()
         assert StepAudits(blobs, bytes_read=0).damage(tip.step) is Damage.LAST
         Steps(ledger).drop(tip)
+    with pytest.raises(GraphquiltError, match="the rest of the home is not sound"):  # Readers were given it.
+        command(home, "verify")
     assert step(home, product=[1, 9999])[0] == first
     command(home, "verify")
     assert current_rows(home) == rows

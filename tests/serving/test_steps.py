@@ -3,12 +3,18 @@
 import time
 from contextlib import closing
 
+import pytest
+
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.pin import connected
 from graphquilt.runs.records import RunRecord
 from graphquilt.runs.stepping import StepWriter
 from graphquilt.runs.steps import Steps
+from graphquilt.serving.watcher import RunWatcher
+from graphquilt.storage.blobs import Whereabouts
+from graphquilt.storage.blobs.folder import FolderBlobs
 from tests.local_cluster import eventually
 from tests.published_steps import step
 from tests.serving.scenes import Traffic, publish_night, roll_back, serving, workers_of
@@ -111,3 +117,18 @@ def test_no_answer_fails_is_mixed_or_goes_back_while_steps_are_taken_and_machine
         runs.append("night-2")
         take(12)
     traffic.check(home, runs)
+
+
+def test_a_night_is_served_without_its_step_only_if_that_is_gone_and_not_just_away(tmp_path, monkeypatch):
+    publish_night(home := tmp_path / "home", 1)
+    with closing(RunWatcher(str(home))) as watcher:
+        watcher.look()
+        watcher.served = watcher.latest
+        publish_night(home, 2)
+        step(home, product=range(1000, 1100))
+        max(home.rglob("*-overlay/*"), key=lambda path: path.stat().st_size).unlink()
+        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="out of reach"):
+            patch.setattr(FolderBlobs, "locate", lambda _, refs, overdue: [Whereabouts.AWAY] * len(refs))
+            watcher.look()
+        watcher.look()
+        assert watcher.latest.value.id == "night-2"

@@ -29,7 +29,7 @@ _MOST_BYTES_VERIFIED: Final = 256 << 20
 
 
 class _IncompleteError(UnavailableError):
-    """A blob of the run has no copy that we can reach."""
+    """A blob of the run is gone."""
 
 
 @dataclass(eq=False)
@@ -160,9 +160,11 @@ class RunWatcher(Watcher[Run]):
             self._newest = run
         copies = self._newest.blobs.audit(self._unfound, deep=self._reads_them)
         self._unfound = [ref for ref, count in zip(self._unfound, copies, strict=True) if not count]
-        if self._unfound:
-            lost = BlobLostError([ref.digest for ref in self._unfound])
+        if gone := self._newest.blobs.gone(self._unfound, overdue=True):
+            lost = BlobLostError([ref.digest for ref in gone])
             raise _IncompleteError(f"cannot load run {self._newest.id}: {lost}")
+        if self._unfound:
+            raise UnavailableError(f"cannot load run {self._newest.id}: some of its blobs are out of reach")
         return self._newest
 
     def _current(self) -> Chosen | None:
