@@ -2,6 +2,8 @@
 
 from contextlib import closing
 
+import pytest
+
 from graphquilt.home import Home
 from graphquilt.home.setup import create_reader
 from graphquilt.runs.patience import patiently
@@ -23,7 +25,11 @@ hold.release()
 
 def test_readers_of_both_releases_take_and_renew_holds_at_each_step(idle_cluster: LocalCluster, tmp_path):
     cluster, old, reader = idle_cluster, Release("0.6", tmp_path), tmp_path / "reader"
-    assert old.command(cluster.home.path, "cluster", "up")[0] == 0
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", old.path)
+        cluster.start(*cluster.names("catalog"), *cluster.names("store"))
+    cluster.wait_until_ready(*cluster.names("catalog"))
+    assert {cluster.report(name).format for name in cluster.names("catalog")} == {6}
     create_reader(cluster.home, Home(reader))
     with closing(Home(reader, is_reader=True).catalog()) as catalog:
         first = patiently(lambda: Holds(catalog).take("first", {}), 120)

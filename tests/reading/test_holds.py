@@ -46,6 +46,10 @@ def test_a_reader_ends_its_own_hold_at_any_gateway_and_no_other_readers(cluster,
                 lease = int(key.rpartition("/")[2])
                 with pytest.raises(AccessDeniedError, match="only its own"):
                     other.revoke(lease)
+                with pytest.raises(AccessDeniedError, match="only its own"):
+                    other.renew(lease)
+                with pytest.raises(AccessDeniedError, match="only its own"):
+                    other.commit(expect={}, put={f"lasting/another/1/{lease}": b"1"}, lease=lease)
                 assert other.get(key)
                 other._proofs[lease] = other._proofs[other.grant(60)]
                 with pytest.raises(AccessDeniedError, match="only its own"):

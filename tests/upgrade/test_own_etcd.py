@@ -75,10 +75,10 @@ def old_place(idle_cluster):
 def test_a_move_keeps_order_and_leases_though_it_is_interrupted_at_each_commit(
     idle_cluster, old_place, monkeypatch
 ):
-    def transact(catalog, request, transact=EtcdCatalog._transact):
+    def transact(catalog, *request, transact=EtcdCatalog._transact):
         if next(commits) == limit:
             raise KeyboardInterrupt
-        return transact(catalog, request)
+        return transact(catalog, *request)
 
     home, lease = idle_cluster.home, Lease(old_place, 600)
     old_place.commit(expect={}, put={"holds/run/1": b"1"}, lease=lease.id)
