@@ -192,3 +192,9 @@ def test_a_slow_listing_brings_no_long_rest(tmp_path, monkeypatch):
         watcher.look()
         clock[0] += 1
     assert len(watcher.latest.value.matching((("aisle", ("bb",)),))[0]) == 1
+
+
+def test_one_part_of_an_unfinished_write_is_no_table(tmp_path):
+    (tmp_path / "a-00000-of-00002.csv").write_text("id,aisle\n1,a\n")
+    with pytest.raises(UsageError, match="one of 2 parts"):
+        attributes.AttributesWatcher("product", str(tmp_path), 0).look()

@@ -96,7 +96,7 @@ class AttributesWatcher(Watcher[Attributes]):
     def _read(self, listed: list[SourceFile]) -> Attributes:
         """One file is read at once, since another may take its name before all its columns have been."""
         source, [first, *others] = self._table.source, listed
-        if not (others or first.names or "=" in first.name or first.size > _MOST_BYTES_AT_ONCE):
+        if not (others or first.flaw or first.names or "=" in first.name or first.size > _MOST_BYTES_AT_ONCE):
             source = SourceFile.of_bytes(first.name, first.holds, first.read(0, first.size))
         files = inspect(replace(self._table, source=source), self._reading, None, None).files
         kinds = [_kinds(file) for file in files]
