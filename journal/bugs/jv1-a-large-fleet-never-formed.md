@@ -10,4 +10,4 @@
 
 **Cost.** A gateway keeps about two idle connections for each node. A call may wait five minutes for a busy catalog, where it failed after ten seconds. After a long outage a caller returns up to 2 s later, and a new store up to 8 s.
 
-**Test.** `test_a_node_connects_to_each_gateway_about_twice_whatever_happens`, `test_a_machines_tasks_ask_its_supervisor_for_permits_and_no_gateway` and `tests/cluster/test_endpoint.py`.
+**Test.** `test_a_node_connects_to_each_gateway_about_twice_whatever_happens` (56 connections for each node before, and 8 after), `test_a_machines_tasks_ask_its_supervisor_for_permits_and_no_gateway` and `tests/cluster/test_endpoint.py`.

@@ -55,7 +55,12 @@ def test_a_node_connects_to_each_gateway_about_twice_whatever_happens(members: L
                 lambda a=address: [each.read_text() for each in tmp_path.glob("*.leader")] == [a] * NODES
             )
         for _ in range(ROUNDS):
+            files = [home.data_dir(name) / "store" / "test" / ("0" * 64) for name in names]
+            for file in files:  # Only a store that has something to delete asks the catalog.
+                file.parent.mkdir(exist_ok=True)
+                file.touch()
             patiently(lambda: blobs.sweep("test"), 120)
+            assert sum(file.exists() for file in files) < NODES / 2
     connections = sum(file.stat().st_size for file in tmp_path.glob("*.calls")) / NODES
     assert 6 <= connections < 2 * ROUNDS
 
