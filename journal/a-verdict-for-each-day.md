@@ -15,6 +15,7 @@ Outside tests showed a shuffled day that became current two nights later, and a 
 | Two exams of unlike length? | Expect nothing of the part that lies over twice as far ahead | To skip the comparison lets a recall of zero pass |
 
 **What failed.** The first rule for a lost stretch held the erasure of one of five buyers, who had two whole days to themselves. It now asks whether the rows were those of a few nodes that have gone altogether.
+The first rule for a crowded day held a late order that fell just past the 24 hours, and eight hours in which one of three countries was awake. The last day may now be six hours longer, and in a part of a day a node that was large already may have every row.
 
 **Measured** with `benchmarks replays`, on Online Retail with a window of three days, before and after:
 

@@ -189,3 +189,13 @@ def test_a_night_counts_the_erasures_since_the_night_that_it_comes_to_continue(t
     erase(9999)
     monkeypatch.setattr(submission, "crash_point", promote)
     assert not shop.night(rows, day=5)
+
+
+def test_one_of_a_few_countries_may_have_all_of_some_hours_but_not_of_a_day(chain):
+    shoppers, _, days = rows_of(range(31))
+    countries = (days % 1 * 3).astype(np.int64)
+    rows = edges(shoppers, countries, days, types=("shopper", "country"))
+    wreck = edges(shoppers, countries * (days < 30), days, types=("shopper", "country"))
+    assert not chain.night(rows.filter(days < 30))
+    assert "is a join broken" in chain.night(wreck)
+    assert "is a join broken" not in chain.night(rows.filter(days < 30.33))

@@ -19,6 +19,7 @@ _RECENT_DAYS: Final = 28
 _THIN_DAY: Final = 1 / 4
 """As a share of the rows of a usual day."""
 _LONGER: Final = DAY // 4
+_WHOLE_DAY: Final = 3 / 4
 _MOST_DAYS: Final = 128
 _FEWEST_ROWS: Final = 20
 _NOTABLE: Final = 0.1
@@ -69,12 +70,20 @@ class NewDays:
                     continue
                 if end == "sources" and share < _NEARLY_ALL and _is_an_order(rows.where(is_top)):
                     continue
+                # In a part of a day, one of a few stores or countries may be the only one that is awake.
+                is_part = weights.sum() < _WHOLE_DAY * usual_rows(self.before.heads)
+                if is_part and self._share_before(end, getattr(rows, end)[is_top][0]) >= _NOTABLE:
+                    continue
                 usual = self._usual_share(end)
                 gain = share - usual - _STANDARD_ERRORS * np.sqrt(share * (1 - share) / len(weights))
                 others = weights[~is_top].sum() / (usual_rows(self.before.heads) * max(1 - usual, 1e-9))
                 is_taken = gain > _BEYOND_ANY_SALE or others < 1 - gain / 2
                 if weights.sum() >= _FEWEST_ROWS and gain > _NOTABLE and is_taken:
                     yield CrowdedDay(day=day, share=round(gain, 4), of_all=round(share, 4))
+
+    def _share_before(self, end: str, node: int) -> float:
+        rows = self.before.weights[getattr(self.before.sampled, end) == node].sum()
+        return float(rows / self.before.heads.rows.sum())
 
     def _usual_share(self, end: str) -> float:
         """That of a day's largest node, on all but a tenth of the recent days."""
