@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from typing import Annotated
 
 import numpy as np
@@ -97,14 +98,14 @@ class Labels(Frozen):
     def rows(self) -> dict[str, int]:
         return {name: edges.count for name, edges in self.relations.items()}
 
-    @property
+    @cached_property
     def sales(self) -> dict[int, tuple[int, ...]]:
         """The same by codes: for each such type, its relations."""
         types, relations = list(self.types), self.relations_with_edges
         sales = defaultdict[int, tuple[int, ...]](tuple)
         for relation, type in self.leads_to:
             sales[types.index(type)] += (relations.index(relation),)
-        return sales
+        return dict(sales)
 
     @property
     def kept_relations(self) -> I32:
