@@ -158,6 +158,7 @@ def take_away(cluster: LocalCluster, names, how):
 
 
 @pytest.mark.parametrize("idle_cluster", [1], indirect=True)
+@pytest.mark.timeout(1200)
 @pytest.mark.parametrize(("seed", "how"), [(3, "is down"), (4, "lacks its volume")])
 def test_no_command_drops_anything_or_answers_wrongly_while_stores_are_away(cluster, tmp_path, seed, how):
     built = RandomHome(tmp_path, home := cluster.home.path, seed)

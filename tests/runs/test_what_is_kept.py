@@ -2,7 +2,9 @@
 
 # ruff: noqa: F811
 
+import errno
 import os
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,11 +13,12 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published.format import Manifest
-from graphquilt.runs import backups, receipt_batches
+from graphquilt.runs import backups, receipt_batches, step_audits
 from graphquilt.runs.copies import Inventory, awaited_blobs
 from graphquilt.runs.ledger import line_key
 from graphquilt.runs.records import Line
 from graphquilt.runs.steps import Steps
+from graphquilt.storage.blobs import disk
 from support.services import flip_byte
 from tests.export.test_smaller import orders
 from tests.following.shop import Shop, hour
@@ -165,6 +168,20 @@ def test_a_rotten_step_is_made_again(tmp_path, by):
     shop.write(f"{TODAY}/1", hour(1, count=2))
     shop.step().close() if by == "run" else shop.follow_until_level()
     assert shop.degrees() == shop.expected()
+
+
+def test_a_step_that_fails_to_read_is_given_up_only_after_a_long_while(home, monkeypatch):
+    digest = disk._digest
+
+    def damage_at(minute, is_failing=True):
+        failing = Mock(side_effect=OSError(errno.EIO, "the disk fails"))
+        monkeypatch.setattr(disk, "_digest", failing if is_failing else digest)
+        monkeypatch.setattr(step_audits, "time", Mock(monotonic=lambda: 60.0 * minute))
+        with connected(Home(home)) as (ledger, blobs):  # An outage makes a new follower too.
+            return step_audits.StepAudits(blobs, bytes_read=1e9).damage(Steps(ledger).tip().step)
+
+    assert [damage_at(0), damage_at(10), damage_at(11, is_failing=False)] == [None] * 3
+    assert [damage_at(minute) for minute in (20, 30, 36)] == [None, None, step_audits.Damage.LAST]
 
 
 def test_verify_fails_if_a_part_of_the_cache_is_gone(nights, lent):
