@@ -31,6 +31,20 @@ Read these to learn why graphquilt is as it is today.
 
 Where things stand: [what a night costs](what-the-new-night-costs.md), [where a fleet's time goes](the-fleets-table.md) and [where the source's lines are](where-the-lines-are.md). The bugs have [an index of their own](bugs/README.md).
 
+## The decisions of 0.7
+
+| Entry | What it decides |
+|---|---|
+| [A gateway that says later](a-gateway-that-says-later.md), [six hundred nodes](six-hundred-nodes.md) | How the catalog bears a crowd, and what real machines showed |
+| [What is kept](what-is-kept.md), [there, away or gone](there-away-or-gone.md) | One table of the kinds of blob, and one meaning of "lost" |
+| [Owners of outputs](owners-of-outputs.md), [timers without a wall clock](timers-without-a-wall-clock.md) | Who may delete, and when |
+| [Outputs and erasures](outputs-and-erasures.md), [places that hold ids](places-that-hold-ids.md) | What the home offers after an erasure, and when that is finished |
+| [The erased list lies on the stores](the-erased-list-on-the-stores.md) | Its segments, and carrying it over |
+| [A vector moves with its evidence](a-vector-moves-with-its-evidence.md), [a bias bounded by degrees](a-bias-bounded-by-degrees.md) | Where a changed node starts, and why best sellers fill no list |
+| [A verdict for each day](a-verdict-for-each-day.md) | What the checks compare a new day with |
+| [A column has its table's type](a-column-has-its-tables-type.md), [a file excuses its rows once](a-file-excuses-its-rows-once.md) | What a condition and a step read |
+| [The targets that 0.6 missed](the-targets-that-0.6-missed.md) | Where the work on speed starts |
+
 ## Reading older entries
 
 The tables below list every entry. Entries stay as they were written, so the older ones describe code that has since changed, in words that have since been replaced:

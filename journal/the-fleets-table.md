@@ -227,3 +227,17 @@ So a fleet that must outlast two lost disks needs room for a fresh night beside 
 ### Does the cache work at this size?
 
 **The question.** Both continued nights lost their cache and read all their input, for causes that are now mended. Only these machines can show whether that is so. So we keep them for one more night, with crashes and a reader.
+
+### What is left of that record
+
+The entry for these nights was on a branch that was lost, with their tables. These figures are from our notes. The lake had 10.1 B rows and 526 M nodes, on 250 machines of two cores.
+Each night ran once, and none on released code, since four fixes were patched into the running fleet. The limit is about 44 s.
+
+| Night | Seconds | |
+|---|---|---|
+| Fresh | 792 | Best sellers filled its lists |
+| Second | 1,487 | It broke down in [a storm of handshakes](probes-that-kept-stores-silent.md). Every worker was restarted twice, and the reader got 55 errors |
+| Third | 787 | Nine crashes, the leader's death, and two disks destroyed together. A hot spot had cost it its cache |
+| Fourth | 539 | Eight crashes. The cache held, and no task failed. It had no new rows |
+
+`verify` found three copies of everything, and the reader no wrong vector. That branch's [fix for the multiplexer](bugs/a-ping-held-the-multiplexer.md) was made again.
