@@ -8,7 +8,7 @@
 
 **Fix.** Once anything is erased, the record names only the file.
 
-**Still open.** The reason of a run that a bad row has *failed* quotes that row, until the run's record goes.
+**Not changed.** A command that refuses a bad row still prints it. In the one case that we tried, that came before the run had a record.
 
 **Cost.** The operator must look for the row.
 
