@@ -9,6 +9,7 @@ from typing import Final, NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from graphquilt.dataflow.tasks import RunSpec
@@ -26,6 +27,7 @@ _MOST_ROWS_OF_A_FILE: Final = 16_000_000
 _ROWS_PER_QUERY: Final = 50
 """However short its list is, a source takes the memory of about so many rows."""
 _ROWS_OF_A_GROUP: Final = 1 << 20
+_BYTES_OF_A_COLUMN: Final = 256 << 20
 
 
 class TableJob(Frozen):
@@ -116,7 +118,8 @@ class Lists(NamedTuple):
         }
         schema = pa.schema([pa.field(name, kind, nullable=False) for name, kind in columns.items()])
         sink = pa.BufferOutputStream()
-        at_once = max(_ROWS_OF_A_GROUP // self.offered.shape[1], 1)
+        longest = max(_longest(self.sources), _longest(self.targets))
+        at_once = max(min(_ROWS_OF_A_GROUP, _BYTES_OF_A_COLUMN // longest) // self.offered.shape[1], 1)
         with pq.ParquetWriter(
             sink,
             schema,
@@ -140,3 +143,8 @@ class Lists(NamedTuple):
 
 def _plain(ids: pa.Array) -> pa.DataType:
     return pa.int64() if pa.types.is_integer(ids.type) else pa.string()
+
+
+def _longest(ids: pa.Array) -> int:
+    """In bytes."""
+    return 8 if pa.types.is_integer(ids.type) else pc.max(pc.binary_length(ids)).as_py() or 1
