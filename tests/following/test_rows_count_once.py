@@ -1,6 +1,7 @@
 """A step has the rows that a night would read, however files are cut, moved, rewritten or described."""
 
 import time
+from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
@@ -274,3 +275,20 @@ def test_a_steps_open_blobs_tell_nothing_of_its_files(shop):
     assert opened and not any(
         word in each for each in opened for word in (b"private", b'"marks"', b'"files"')
     )
+
+
+@pytest.mark.parametrize(("new_rows", "restarts"), [(0, False), (0, True), (300, False)])
+def test_originals_may_go_one_by_one_long_after_their_compaction(shop, new_rows, restarts):
+    old = list(shop.files)
+    whole = pd.concat([*shop.files.values(), hour(0, new_rows)]).sort_values("src")
+    expected = shop.degrees_in(whole)
+    for part, rows in enumerate([whole[:6000], whole[6000:]]):
+        shop.write(f"sorted-{part}", rows)
+    with ExitStack() as stack:
+        for number, name in enumerate([None, *old]):
+            shop.remove(*filter(None, [name]))
+            if restarts or not number:
+                stack.close()
+                look = stack.enter_context(shop.looking())
+            look()
+            assert shop.degrees() == expected

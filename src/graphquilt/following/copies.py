@@ -37,6 +37,8 @@ class Verdict(NamedTuple):
     """These wait."""
     has_little_else: bool
     """If so, they do for as long as their `originals` stay."""
+    has_little_new: bool
+    """Then a file that had little else still has, though some of those have gone."""
     originals: set[FileKey]
     copies: Piece
     """What the step must record of the rows that are excused, with these hashes."""
@@ -92,6 +94,12 @@ def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found
 
     beside = [at for at in own if known.pieces[at].file != file and known.pieces[at].file not in found.gone]
     elsewhere = np.minimum(wanted, count(staying + beside) + doubtful).sum()
+    # An original that went while its own repeats waited has brought those here, and they are no copies.
+    sources = {known.pieces[at].file for at in own + gone}
+    is_clear = all(each in found.finished for each in sources & found.gone)
+    fresh = (left - repeats).sum() + len(
+        places(at for at in own if _is_first_read_in(file, known.pieces[at]))
+    )
     ranks = np.arange(len(hashes)) - starts.repeat(wanted)
     is_new, is_left = np.empty((2, len(hashes)), np.bool_)
     is_new[order], is_left[order] = ranks < (left - repeats).repeat(wanted), ranks < left.repeat(wanted)
@@ -100,12 +108,21 @@ def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found
     return Verdict(
         is_new=is_new,
         is_repeat=is_left & ~is_new,
-        has_little_else=bool(elsewhere >= _NEARLY_ALL * len(hashes)),
+        has_little_else=bool(
+            elsewhere >= _NEARLY_ALL * len(hashes)
+            or (is_clear and repeats.sum() >= _NEARLY_ALL * (repeats.sum() + fresh))
+        ),
+        has_little_new=bool(is_clear and len(hashes) - fresh >= _NEARLY_ALL * len(hashes)),
         originals={known.owners[at] for at in staying} | {known.pieces[at].file for at in beside},
         copies=Piece(file, span_of(their_times), len(excused), are_copies=True, inherits=tuple(inherits)),
         hashes=excused,
         in_doubt=int(doubtful.sum()),
     )
+
+
+def _is_first_read_in(file: FileKey, piece: Piece) -> bool:
+    """Or in an earlier version of it."""
+    return piece.file[:2] == file[:2] and not piece.are_copies
 
 
 def span_of(times: I64) -> Span:

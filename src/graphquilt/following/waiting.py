@@ -16,6 +16,7 @@ class _Wait(NamedTuple):
     originals: set[FileKey]
     due: float
     is_for_good: bool
+    had_little_else: bool
 
 
 class Waiting:
@@ -27,7 +28,7 @@ class Waiting:
 
     @property
     def originals(self) -> set[FileKey]:
-        return {each for wait in self._waits.values() if not wait.is_for_good for each in wait.originals}
+        return {each for wait in self._waits.values() for each in wait.originals}
 
     def has_no_news_for(self, file: FileKey, gone: Set[FileKey]) -> bool:
         """Whether it would get the same verdict again."""
@@ -39,10 +40,18 @@ class Waiting:
     def begin_or_end(self, file: FileKey, verdict: Verdict) -> _Wait | None:
         """None if its repeats count now."""
         now, wait = time.monotonic(), self._waits.pop(file[:2], None)
-        due = wait.due if wait and (wait.file == file or not wait.is_for_good) else now + self._seconds
-        if not verdict.is_repeat.any() or (now >= due and not verdict.has_little_else):
+        is_same = wait is not None and wait.file == file
+        has_little_else = verdict.has_little_else or bool(
+            wait and is_same and wait.is_for_good and verdict.has_little_new
+        )
+        # Once an original of such a file has gone, the others get their time anew.
+        goes_on = wait and (not wait.had_little_else or (is_same and has_little_else))
+        due = wait.due if wait and goes_on else now + self._seconds
+        if not verdict.is_repeat.any() or (now >= due and not has_little_else):
             return None
-        return self._waits.setdefault(file[:2], _Wait(file, verdict.originals, due, is_for_good=now >= due))
+        return self._waits.setdefault(
+            file[:2], _Wait(file, verdict.originals, due, now >= due, has_little_else)
+        )
 
     def keep_only(self, present: Set[FileKey]) -> None:
         if self._waits:

@@ -92,6 +92,8 @@ class Found(NamedTuple):
     faults: list[str]
     """Why some files cannot be read, at least for now."""
     tables: dict[str, FoundTable]
+    finished: Set[FileKey]
+    """The files all of whose rows have been dealt with."""
 
     def may_share_rows(self, one: str, other: str) -> bool:
         """Rows move from table to table. But two readings of one source are meant to count twice."""
@@ -264,7 +266,9 @@ class Arrivals:
             filter(None, in_parallel(look_at, [key for key in pending if not waits(key, gone)])),
             key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
         )
-        return Found(arrivals, gone, sorted(faults), {key: table for table, key in keys.items()})
+        return Found(
+            arrivals, gone, sorted(faults), {key: table for table, key in keys.items()}, self.seen.keys()
+        )
 
     def _require_same_readings(self, keys: dict[FoundTable, str]) -> None:
         """Or all of a table's rows would look new. One may still be added, or be found in another place."""

@@ -17,6 +17,9 @@ from graphquilt.inputs import sql
 _EXACT_NUMBER: Final = re.compile(r"U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\(\d+,\d+\)")
 _ZONELESS: Final = re.compile(r"DATE|TIME(STAMP)?(_M?N?S)?")
 _WITH_A_CLOCK: Final = re.compile(r"\s*\d{4}\D\d\d?\D\d\d?[T ]\s*\d")
+_WITH_A_DATE: Final = re.compile(r"\s*\d{4}\D\d\d?\D\d")
+_NUMERAL: Final = re.compile(r"\s*[+-]?[\d.]+\s*$")
+_SORTS: Final = "it would compare the number {!r} as text. Cast it, as in price::double > 5"
 _ROUNDS: Final = "it would round {!r} to compare it. Cast the text, as in price::double != 0"
 _MISREADS: Final = (
     "it would misread the zone or the hour of {!r}. Make the text a timestamptz first, as in "
@@ -63,21 +66,33 @@ def _losses_of(node: sql.Node, types: dict[int, str]) -> Iterator[Loss]:
         for text in (sql.written([each]) for each in decimals + columns * compares):
             yield _loss(f"try_cast({text} as {kind}) != try_cast({text} as double)", text, _ROUNDS)
 
+    def all_text_like(form: re.Pattern[str]) -> bool:
+        """Text is compared letter by letter, whatever it stands for. Two columns may still be equal."""
+        literals = [text for each in texts if (text := sql.text_of(each)) is not None]
+        is_telling = any(map(form.match, literals)) if literals else orders
+        return bool(compares and columns and not others and is_telling)
+
+    orders = bool(re.search("GREATER|LESS|BETWEEN", node["type"]))
+    if orders and all_text_like(_NUMERAL):
+        yield _differing(node, texts, "try_cast(text as double)::double", columns[0], _SORTS)
+
     is_zoneless = any(map(_ZONELESS.fullmatch, [types[id(node)]] if is_cast else others))
     if compares or is_cast:
-        times = texts if (is_zoneless and columns + clocks) or (compares and clocks and not others) else []
+        times = texts if (is_zoneless and columns + clocks) or all_text_like(_WITH_A_DATE) else []
     else:
         times = clocks if is_zoneless else []
     if times:
-        shown = sql.written([columns[0] if columns and (compares or is_cast) else clocks[0]])
-        yield _loss(f"({sql.written([node])}) != ({sql.written([_in_utc(node, times)])})", shown, _MISREADS)
+        shown = columns[0] if columns and (compares or is_cast) else clocks[0]
+        yield _differing(node, times, "try_cast(text as timestamptz)::timestamp", shown, _MISREADS)
 
 
-def _in_utc(node: sql.Node, texts: list[sql.Node]) -> sql.Node:
-    """The same expression, with these of its operands read as a table's times are."""
-    cast = sql.parsed("try_cast(text as timestamptz)::timestamp")
-    replaced = {id(each): cast | {"child": cast["child"] | {"child": each}} for each in texts}
-    return copy.deepcopy(node, replaced)
+def _differing(node: sql.Node, texts: list[sql.Node], casts: str, shown: sql.Node, complaint: str) -> Loss:
+    """Where the expression has another value if these of its operands pass through those two casts."""
+    cast = sql.parsed(casts)
+    twin = copy.deepcopy(
+        node, {id(each): cast | {"child": cast["child"] | {"child": each}} for each in texts}
+    )
+    return _loss(f"({sql.written([node])}) != ({sql.written([twin])})", sql.written([shown]), complaint)
 
 
 def _loss(test: str, text: str, complaint: str) -> Loss:
