@@ -6,7 +6,7 @@
 
 **Cause.** The files at its top took the mode that the closed folder had when they were written.
 
-**Fix.** In a closed folder they are as readable as the umask says, and the folder guards them.
+**Fix.** At the top of a closed home they are as readable as the umask says, and the folder guards them.
 
 **Cost.** None.
 

@@ -157,12 +157,12 @@ class FolderFiles:
         try:
             with self._errors(NotWrittenError):
                 try:
-                    _write(draft, data)
+                    _write(draft, data, is_at_top=folder == self._root)
                 except OSError as error:
                     if error.errno not in _FULL:
                         raise
                     self._ballasts[0].unlink(missing_ok=True)
-                    _write(draft, data)
+                    _write(draft, data, is_at_top=folder == self._root)
             yield draft
         finally:
             with suppress(OSError):
@@ -196,12 +196,13 @@ def _listed(found: os.stat_result) -> Listed:
     return Listed(size=found.st_size, etag=etag, written=found.st_mtime)
 
 
-def _write(path: Path, data: bytes) -> None:
-    """Whoever may read the folder may read the file, whatever our umask. A closed one may yet be shared."""
+def _write(path: Path, data: bytes, *, is_at_top: bool) -> None:
+    """Whoever may read the folder may read the file, whatever our umask. A closed top may yet be opened."""
     with path.open("wb") as file:
         with suppress(OSError):  # Some file systems have no modes.
             folder = path.parent.stat()
-            later_readers = 0 if folder.st_mode & 0o077 else os.fstat(file.fileno()).st_mode & 0o044
+            is_closed_top = is_at_top and not folder.st_mode & 0o077
+            later_readers = os.fstat(file.fileno()).st_mode & 0o044 if is_closed_top else 0
             os.fchmod(file.fileno(), folder.st_mode & 0o666 | later_readers)
             own_like(file.fileno(), folder)
         if data:
