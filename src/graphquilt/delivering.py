@@ -75,7 +75,7 @@ def warn_of_missing(home: Home, ledger: Ledger, say: Callable[[str], None]) -> N
 def why_outdated(home: Home, output: Output) -> str:
     again = f"`graphquilt promote {output.night}` writes it again"
     if not any(each.name == output.name for each in home.config.output):
-        again = f"delete it, and {again if output.with_run else 'repeat its command'}"
+        again = f"delete it, and {again if output.with_run and not output.step else 'repeat its command'}"
     return (
         f"{output.place} is no longer offered, as it may have erased nodes that a later output lacks: {again}"
     )

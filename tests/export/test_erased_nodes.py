@@ -185,3 +185,28 @@ def test_a_copy_of_the_home_does_not_delete_an_outdated_output_to_write_it_again
     shutil.rmtree(shop.out / "all/a")
     command(shop.home, "promote", "a")
     assert shop.latest("all") == "a"
+
+
+def test_arrays_of_all_types_are_written_again(shop, monkeypatch):
+    shop.nights("a")
+    once_written(monkeypatch, lambda _: shop.erase())
+    command(shop.home, "export", shop.out, "--format", "npy")
+    assert json.loads((shop.out / "_EXPORT").read_text())["erased"] and (shop.out / "_SUCCESS").exists()
+
+
+def test_an_export_of_a_run_that_is_rolled_back_withdraws_nothing(shop):
+    shop.ask(all='kind = "vectors"')
+    shop.nights("a", "b")
+    command(shop.home, "rollback")
+    shop.erase()
+    command(shop.home, "export", shop.folder / "to-look-at", "--run", "b")
+    assert shop.latest("all") == "a"
+
+
+def test_promoting_a_night_offers_no_export_of_it_from_before_an_erasure(shop):
+    shop.nights("a")
+    shop.nights("held", promote=False)
+    command(shop.home, "export", shop.out, "--run", "held")
+    shop.erase()
+    command(shop.home, "promote", "held")
+    assert shop.latest("vectors") is None

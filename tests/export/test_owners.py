@@ -13,6 +13,7 @@ import pytest
 import graphquilt
 from graphquilt import GraphquiltError, children
 from graphquilt.home import Home
+from graphquilt.home.description import ExternalEtcd
 from graphquilt.published.export import stamps
 from graphquilt.runs import records
 from graphquilt.runs.exporting import owners
@@ -58,7 +59,7 @@ def test_a_clusters_owner_is_handed_on_only_by_a_catalog_that_ran_on_those_disks
     def owner_of(backup) -> str:
         with closing(Home(tmp_path / str(len(drawn))).catalog()) as catalog:
             catalog.commit(expect={}, put={"restored-elsewhere": backup.get("restored-elsewhere")})
-            drawn.append(owners.own(Mock(), catalog))
+            drawn.append(owners.own(Mock(cluster=Mock(etcd=None)), catalog))
         return drawn[-1]
 
     drawn = []
@@ -207,3 +208,19 @@ def test_a_clusters_restore_drops_the_runs_that_retention_has_deleted_since(tmp_
         team.home, "cluster", "restore", tmp_path / "catalog", "--accept-loss"
     )
     assert runs() == ["b", "c"]
+
+
+def test_a_copy_of_someone_elses_etcd_has_another_owner():
+    def owner(*endpoints: str) -> str:
+        etcd = ExternalEtcd(endpoints=endpoints, prefix="vectors/")
+        return owners.own(Mock(cluster=Mock(etcd=etcd)), Mock(get=lambda _: None))
+
+    assert owner("https://a", "https://b") == owner("https://b", "https://a") != owner("https://rehearsal")
+
+
+def test_an_output_that_has_lost_its_claim_is_not_called_deleted(team):
+    team.ask(all='kind = "vectors"\nkeep = 1')
+    team.nights("a")
+    (team.out / "all/a/_EXPORT").unlink()
+    assert "no _EXPORT that says whose" in night_that_says(team, "b")
+    assert team.states()["all", "a"] == "complete"

@@ -144,6 +144,7 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
     from graphquilt.progress import say
     from graphquilt.runs.exporting import nightly
     from graphquilt.runs.exporting.client import ExportClient
+    from graphquilt.runs.exporting.outputs import Outputs
     from graphquilt.runs.exporting.rollbacks import require_readable
     from graphquilt.runs.steps import Steps
 
@@ -158,6 +159,8 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
         before = ledger.current()
         if (held := ledger.run(run_id)).state == "held":
             require_readable(ledger, blobs, held)
+            if held.awaits_decision:
+                Outputs(ledger).stop_outdated(held)
         ledger.promote(run_id)
         promoted = patiently(lambda: ledger.run(run_id))
         echo(f"run {run_id} is current")

@@ -27,6 +27,12 @@ def has_files_of(place: str, run_id: str, digest: str) -> bool:
     return claim is not None and (claim.run_id, claim.digest) == (run_id, digest)
 
 
+def has_unclaimed_files(name: str) -> bool:
+    """As when someone has begun to delete it. Nothing then tells which of them are ours."""
+    place = places.open_place(name)
+    return not place.has(CLAIM) and bool(place.sizes())
+
+
 def remove(name: str, run_id: str, digest: str, *, keeps_folder: bool = False) -> None:
     """`_SUCCESS` goes first and the claim last, so that this can be repeated after any crash."""
     place = places.open_place(name)
@@ -35,7 +41,7 @@ def remove(name: str, run_id: str, digest: str, *, keeps_folder: bool = False) -
         return
     ours = []
     if claim:
-        pattern = re.compile("|".join([rf"[^/]+-{claim.tag}\.parquet", *map(re.escape, _untagged(claim))]))
+        pattern = re.compile("|".join([rf"[^/]+-{claim.tag}\.parquet", *_untagged(claim)]))
         ours = [*filter(pattern.fullmatch, place.sizes()), *place.partials()]
         place.remove(SUCCESS)
         crash_point("while-deleting-output")
@@ -48,11 +54,13 @@ def remove(name: str, run_id: str, digest: str, *, keeps_folder: bool = False) -
 
 
 def _untagged(claim: Claim) -> list[str]:
-    """The names of its files that lack its tag. Arrays are known only of the types that it names."""
+    """Patterns for the names of its files that lack its tag. If it names no types, it has them all."""
     from graphquilt.published.export import formats, table  # Numba must not delay `outputs`.
 
+    if claim.format == "npy" and not claim.types:
+        return [f"[^/]+/{re.escape(Path(name).name)}" for name in formats.array_names("any")]
     if claim.format == "npy":
-        return [name for type in claim.types for name in formats.array_names(type)]
+        return [re.escape(name) for type in claim.types for name in formats.array_names(type)]
     if claim.format == "word2vec":
-        return ["vectors.txt", "biases.tsv"]
-    return [table.REPORT] if claim.table else ["groups.parquet"] if claim.groups else []
+        return [r"vectors\.txt", r"biases\.tsv"]
+    return [re.escape(table.REPORT)] if claim.table else [r"groups\.parquet"] if claim.groups else []

@@ -129,7 +129,7 @@ class Nightly:
         key = nightly_key(run.space, place)
         while True:
             earlier = _all(self._ledger).get(key)
-            if earlier and earlier.named.writer:
+            if earlier and earlier.named.writer and earlier.named.owner == self._owner:
                 self._delete(key, earlier, expect={})
             elif earlier and (earlier.named.name, earlier.named.work) == (name, work):
                 return
@@ -219,6 +219,8 @@ class Nightly:
                 self._catalog.commit(expect={key: stored.revision}, delete=[key])
             elif not any(each.is_in_sight() for each in self._writers(stored.named)):
                 pruned.spared[place] = "this machine does not see where it was written"
+            elif not stored.named.writer and removal.has_unclaimed_files(place):
+                pruned.spared[place] = f"it has files, and no {places.CLAIM} that says whose"
             elif any(self._delete(key, stored, expect={CURRENT: pointer}) for _ in range(_TRIES)):
                 pruned.deleted.append(place)
         return pruned

@@ -219,7 +219,9 @@ def with_the_outdated(listed: list[Listed], erased_now: Callable[[], Erased]) ->
 
     for each in listed:
         if each.output.state in ("complete", "deleted", "replaced") and not each.is_held:
-            name = "" if each.output.is_left(each.run) else feed(each.output)
+            if (is_left := each.output.is_left(each.run)) and each.output.after_rollback:
+                continue  # It was never live.
+            name = "" if is_left else feed(each.output)
             dropped[name] = max(dropped[name], erased.count_at(each.output.obeyed))
 
     def shown(output: Output) -> Output:
@@ -318,6 +320,14 @@ class Outputs:
     def is_up_to_date(self, output: Output) -> bool:
         """Whether nothing has been erased since it was begun."""
         return digest_now(self._catalog) == output.obeyed
+
+    def stop_outdated(self, held: RunRecord) -> None:
+        """Before a run is promoted, which would make live what was written of it before an erasure."""
+        for each in self.recorded():
+            if (each.output.space, each.output.state) == (held.space, "complete") and not self.is_up_to_date(
+                each.output
+            ):
+                self.change(each, state="stopped")
 
     def as_meant(self, export: ExportRecord, *, is_rolled_back: bool) -> ExportRecord:
         """Whoever opens a run that has been rolled back means that one, and a reader stays on its vectors.

@@ -4,7 +4,8 @@ A copy has the same records, and may have the same path or URL. So a folder or a
 copying cannot keep: when the file `owner/mark` came to be there. A restore leaves that file alone.
 
 A cluster's home is a folder on each of its clients, so its owner is in the catalog. A restore on disks that
-may be copies leaves no token in that key, and a new one is drawn.
+may be copies leaves no token in that key, and a new one is drawn. Someone else's etcd is copied without
+our knowledge, so there the owner is its address, which the copy cannot share.
 """
 
 import secrets
@@ -24,6 +25,8 @@ _BEFORE_THE_TOKEN: Final = " #"
 
 def owner(home: Home, catalog: Catalog) -> str | None:
     """None if the home has yet to be given one."""
+    if home.cluster and (etcd := home.cluster.etcd):
+        return hashed(" ".join([etcd.prefix, *sorted(etcd.endpoints)]))
     if home.cluster:
         told = value_of(catalog, RESTORED_ELSEWHERE).decode()
         return told if not told or _BEFORE_THE_TOKEN in told else None
