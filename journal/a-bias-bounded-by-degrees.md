@@ -24,3 +24,6 @@ The bias grows with the ratio of two degrees, a cosine cannot pass 1, and the fi
 | A bound by the held-out edges' cosines | It says nothing where a relation has few of them |
 
 **What is left.** A loss to plain cosines of under two standard errors stays. No stored form changes: a relation that is not lifted has no count of edges, as before.
+
+**What it gives and costs.** js3's graph goes from .326 to .735, where plain cosines have .706. Gowalla, its 14 copies, Yelp, BlogCatalog, the fewer words and a lake of 3 M rows fit what they did.
+One catalogue cools to .075, and goes from .1872 to .1867. Ranking the test edges takes about .1 CPU s more, of 12, on a continued night of that lake.

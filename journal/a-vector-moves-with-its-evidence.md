@@ -20,3 +20,15 @@ The temperature that the partitions asked for rose by a tenth then, which woke t
 
 **The same graph.** Judging that by the landmarks' links failed with 36 landmarks, all best sellers and all linked to one another. So rows decide first: a node that was not erased and has an edge from before last night's end has carried over.
 A partition that fails the gate is retrained with its changed nodes wiped, which is the old method, so no night is newly refused for a stale start.
+
+**What it gives and costs.** Single runs on a very busy machine, with [the lower strain for nodes with other edges](bugs/k21-changed-nodes-lost-recall.md) and the new bias.
+
+| | 0.6 | Now |
+|---|---|---|
+| Products' cosine with last night: a peak day leaves, one comes, a large relation is added | .07, .52, .00 | .82, .83, .94 |
+| Takeovers | .513 | .514 |
+| Two continued nights of a lake of 3 M rows, CPU s | 11.8, 12.3 | 12.2, 12.2 |
+| ... their own recall | .231, .232 | .230, .234 |
+| Gowalla after two nights in which 3.5% of the edges come or go | .1768 | .1764 |
+
+Rows that vanish from a table without times count as erased, so a changed node that loses them is still wiped.

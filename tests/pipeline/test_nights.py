@@ -9,12 +9,12 @@ from graphquilt.tools.synth.recipe import Recipe
 from graphquilt.tools.synth.writing import write_graph
 from support import shapes
 from tests.pipeline.embedding import cosines
-from tests.pipeline.from_outside import cosine_of_stayers, night, stayers
+from tests.pipeline.from_outside import cosine_of_stayers, stayers
 
 PARTITIONS = 4
 
 
-def embed(folder, last=None, *, number=0, graph_seed=0, edges=300_000, **options):
+def embed(night, folder, last=None, *, number=0, graph_seed=0, edges=300_000, **options):
     graph = folder / f"graph-{graph_seed}-{number}-{edges}"
     if not graph.exists():
         write_graph(graph, Recipe(edges=edges, night=number, seed=graph_seed), threads=1)
@@ -42,21 +42,21 @@ def folder(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def first(folder):
-    return embed(folder)[0]
+def first(night, folder):
+    return embed(night, folder)[0]
 
 
-def test_ten_nights_keep_the_space_and_the_quality(folder, first):
+def test_ten_nights_keep_the_space_and_the_quality(night, folder, first):
     last, fresh_work = first, sum(first.of_partitions("work"))
     for number in range(1, 11):
-        tonight, labels = embed(folder, last, number=number)
+        tonight, labels = embed(night, folder, last, number=number)
         assert cosine_of_stayers(last, tonight) >= 0.9
         assert sum(tonight.of_partitions("work")) < fresh_work * 1.1
         assert all(len(errors) == 1 for errors in tonight.of_partitions("errors"))
         arcs = tonight.of_partitions("edges")
         assert max(arcs) <= 1.2 * np.median(arcs)
         last = tonight
-    fresh = embed(folder, number=10)[0]
+    fresh = embed(night, folder, number=10)[0]
     assert cosine_of_stayers(first, fresh) < 0.5
     new = first.rows_of(last.nodes) < 0
     continued, afresh = at_home(last, labels), at_home(fresh, labels)
@@ -65,7 +65,7 @@ def test_ten_nights_keep_the_space_and_the_quality(folder, first):
     assert continued[new].mean() >= afresh[new].mean() - 0.02
 
 
-def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(tmp_path):
+def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(night, tmp_path):
     edges = shapes.edge_table(*shapes.communities(4000, size=500, mixing=0.2))
     settings = {"partitions": PARTITIONS, "nodes_per_landmark": 50}
     last = night(tmp_path, edges, **settings)
@@ -73,19 +73,19 @@ def test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them(tmp_path):
     assert cosine_of_stayers(last, tonight) >= 0.85
 
 
-def test_vectors_do_not_drift_one_way_as_the_nights_add_up(tmp_path):
+def test_vectors_do_not_drift_one_way_as_the_nights_add_up(night, tmp_path):
     def drift(done):
         vectors = done.vectors
         return np.linalg.norm(vectors.mean(axis=0))
 
-    last = embed(tmp_path, edges=50_000)[0]
+    last = embed(night, tmp_path, edges=50_000)[0]
     for number in range(1, 21):
-        last = embed(tmp_path, last, number=number, edges=50_000)[0]
+        last = embed(night, tmp_path, last, number=number, edges=50_000)[0]
     assert drift(last) < 0.5
 
 
-def test_most_nodes_stay_in_their_partition(folder, first):
-    after = embed(folder, first, number=1)[0]
+def test_most_nodes_stay_in_their_partition(night, folder, first):
+    after = embed(night, folder, first, number=1)[0]
     then, now = stayers(first, after)
     assert (first.partitions[then] == after.partitions[now]).mean() > 0.9
 
@@ -97,22 +97,22 @@ def layout_of(done):
 @pytest.mark.parametrize(
     "change", [{"partitions": 1}, {"partitions": 7}, {"task_memory_gib": 0.01}, {"task_memory_gib": 2}]
 )
-def test_a_run_continues_one_that_was_divided_otherwise(folder, first, change):
-    tonight, labels = embed(folder, first, number=1, **change)
+def test_a_run_continues_one_that_was_divided_otherwise(night, folder, first, change):
+    tonight, labels = embed(night, folder, first, number=1, **change)
     assert layout_of(tonight) != layout_of(first)
     assert cosine_of_stayers(first, tonight) >= 0.9
-    assert at_home(tonight, labels).mean() >= at_home(*embed(folder, number=1, **change)).mean() - 0.01
+    assert at_home(tonight, labels).mean() >= at_home(*embed(night, folder, number=1, **change)).mean() - 0.01
 
 
-def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(folder, first):
-    after, fresh = embed(folder, first, graph_seed=1)[0], embed(folder, graph_seed=1)[0]
+def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(night, folder, first):
+    after, fresh = embed(night, folder, first, graph_seed=1)[0], embed(night, folder, graph_seed=1)[0]
     assert (first.rows_of(after.nodes) >= 0).mean() > 0.9
     turned, plain = after.vectors[::20], fresh.vectors[::20]
     assert np.abs(turned @ turned.T - plain @ plain.T).max() < 0.02  # A turn rounds them anew.
     assert after.status["drift"] > 0.5
 
 
-def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
+def test_the_next_night_sees_old_accounts_that_have_been_taken_over(night, tmp_path):
     """Each group of accounts, from all over the graph, suddenly has edges to the same few nodes."""
     nodes, random = 6000, np.random.default_rng(0)
     usual = shapes.communities(nodes)
@@ -132,7 +132,7 @@ def test_the_next_night_sees_old_accounts_that_have_been_taken_over(tmp_path):
     assert tonight > 0.8 * likeness_of_fellows(night_of(taken_over)) > 3 * likeness_of_fellows(before)
 
 
-def test_a_chain_of_nights_stays_in_the_space_of_the_first(tmp_path):
+def test_a_chain_of_nights_stays_in_the_space_of_the_first(night, tmp_path):
     """The unsold products never move, and must not be turned either."""
     write_graph(tmp_path / "market", Recipe(edges=50_000), threads=1)
     market = pq.read_table(tmp_path / "market/edges")
@@ -146,7 +146,7 @@ def test_a_chain_of_nights_stays_in_the_space_of_the_first(tmp_path):
     assert cosine_of_stayers(first, last) > after_the_best_rotation - 0.02
 
 
-def two_nights(folder, old, new, listed=0, partitions=4):
+def two_nights(night, folder, old, new, listed=0, partitions=4):
     """The `new` edges come on the second. The first also lists so many nodes."""
     tables = [shapes.edge_table(*old)] + [shapes.node_table(np.arange(listed))] * bool(listed)
     last = night(folder, *tables, partitions=partitions)
@@ -154,10 +154,10 @@ def two_nights(folder, old, new, listed=0, partitions=4):
 
 
 @pytest.mark.parametrize("was_listed", [False, True])
-def test_a_new_market_joins_the_space_of_the_old_one(tmp_path, was_listed):
+def test_a_new_market_joins_the_space_of_the_old_one(night, tmp_path, was_listed):
     """It fills partitions of its own. Nodes that were listed before they had edges had vectors too."""
     old, new = shapes.communities(6000), 6000 + shapes.communities(2000, size=2000)
-    last, tonight = two_nights(tmp_path, old, new, listed=8000 if was_listed else 6000, partitions=8)
+    last, tonight = two_nights(night, tmp_path, old, new, listed=8000 if was_listed else 6000, partitions=8)
     assert tonight.spec.continues
     assert all(len(errors) == 1 for errors in tonight.of_partitions("errors"))
     vectors = tonight.vectors
@@ -165,19 +165,21 @@ def test_a_new_market_joins_the_space_of_the_old_one(tmp_path, was_listed):
     assert cosines(vectors, *new).mean() > cosines(vectors, new[0], new[1, ::-1]).mean() + 0.2
 
 
-def test_a_new_market_may_be_larger_than_the_old_one(tmp_path):
-    last, tonight = two_nights(tmp_path, shapes.communities(1000), 1000 + shapes.communities(5000))
+def test_a_new_market_may_be_larger_than_the_old_one(night, tmp_path):
+    last, tonight = two_nights(night, tmp_path, shapes.communities(1000), 1000 + shapes.communities(5000))
     assert tonight.spec.continues
     assert cosine_of_stayers(last, tonight) > 0.8
 
 
-def test_the_first_edges_of_many_listed_nodes_do_not_turn_the_others(tmp_path):
+def test_the_first_edges_of_many_listed_nodes_do_not_turn_the_others(night, tmp_path):
     _, tonight = two_nights(
-        tmp_path, shapes.communities(500), 500 + shapes.communities(15_000), listed=15_500
+        night, tmp_path, shapes.communities(500), 500 + shapes.communities(15_000), listed=15_500
     )
     assert tonight.status["drift"] < 0.1
 
 
-def test_the_first_edges_of_nodes_that_were_only_listed_are_no_drift(tmp_path):
-    _, tonight = two_nights(tmp_path, shapes.communities(1000), 1000 + shapes.communities(2000), listed=3000)
+def test_the_first_edges_of_nodes_that_were_only_listed_are_no_drift(night, tmp_path):
+    _, tonight = two_nights(
+        night, tmp_path, shapes.communities(1000), 1000 + shapes.communities(2000), listed=3000
+    )
     assert tonight.status["drift"] < 0.2

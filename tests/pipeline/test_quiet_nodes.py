@@ -5,7 +5,7 @@ import pytest
 
 from support.shapes import communities, edge_table
 from tests.pipeline.embedding import cosines
-from tests.pipeline.from_outside import cosine_of_stayers, night
+from tests.pipeline.from_outside import cosine_of_stayers
 
 NODES = 4000
 EDGES = communities(NODES)
@@ -34,7 +34,7 @@ def leaning(done):
 
 
 @pytest.mark.parametrize("nights", [1, 10])
-def test_weights_that_shift_are_followed_whether_at_once_or_little_by_little(tmp_path, nights):
+def test_weights_that_shift_are_followed_whether_at_once_or_little_by_little(night, tmp_path, nights):
     first = last = night(tmp_path, weighed(0.3), partitions=4)
     for share in np.linspace(0.3, 0.7, nights + 1)[1:]:
         last = night(tmp_path, weighed(share), after=last, partitions=4)
@@ -43,7 +43,7 @@ def test_weights_that_shift_are_followed_whether_at_once_or_little_by_little(tmp
     assert leaning(last) - leaning(first) > 0.8 * whole_way > 0.2
 
 
-def test_the_temperature_follows_a_graph_whose_communities_slowly_blur(tmp_path):
+def test_the_temperature_follows_a_graph_whose_communities_slowly_blur(night, tmp_path):
     sharp = communities(NODES, size=50, mixing=0)
     noise = np.random.default_rng(1).integers(NODES, size=(2, 12_000))
     first = last = night(tmp_path, edge_table(*sharp), partitions=4)
@@ -55,7 +55,7 @@ def test_the_temperature_follows_a_graph_whose_communities_slowly_blur(tmp_path)
     assert last.manifest.training_temperature == pytest.approx(wanted, rel=0.15)
 
 
-def test_rows_that_expire_move_the_vectors_less_than_the_same_rows_erased(tmp_path):
+def test_rows_that_expire_move_the_vectors_less_than_the_same_rows_erased(night, tmp_path):
     """Only an erasure makes a node start anew, and the nodes around it."""
     days = np.random.default_rng(0).integers(40, size=EDGES.shape[1])
 
