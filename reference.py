@@ -38,7 +38,7 @@ THIN_SHARES = (0.5, 0.9)
 ROOM_PER_TEMPERATURE_IF_SPARSE = 0.3
 WARMEST_IF_SPARSE = 0.25
 USUAL_SHARE_OF_TEMPERATURE = 0.92
-MOST_LEAD_OF_FAME = 0.42
+MOST_LEADS_OF_FAME = {20: 0.42, 5: 0.6}
 OWN_VOTE = 0.08
 START_NOISE = 0.5
 SPEED_OF_FOREIGN_ANCHORS = 0.1
@@ -99,8 +99,10 @@ def embed(edges: ndarray, types: ndarray, partitions: int, seed: int = 0) -> tup
     # Training divided popularity out of the cosines, and the bias puts it back. A real run fits this scale.
     # A cosine cannot pass 1, so best sellers may lead the usual target by only so much.
     by_fame = np.sort(graph.degrees)[::-1]
-    lead = np.log1p(by_fame[:20][-1]) - np.log1p(np.median(graph.degrees[edges[1]]))
-    scale = min(USUAL_SHARE_OF_TEMPERATURE * temperature, MOST_LEAD_OF_FAME / max(lead, 1))
+    scale = USUAL_SHARE_OF_TEMPERATURE * temperature
+    for rank, most in MOST_LEADS_OF_FAME.items():
+        lead = np.log1p(by_fame[:rank][-1]) - np.log1p(np.median(graph.degrees[edges[1]]))
+        scale = min(scale, most / max(lead, 1))
     return vectors, scale * (np.log1p(graph.degrees) - CROWDING * crowding.clip(min=-1))
 
 

@@ -14,7 +14,7 @@ The bias grows with the ratio of two degrees, a cosine cannot pass 1, and the fi
 **The choice.**
 
 1. Seven strengths without the lift join the eight with it. The weakest is .001 and not 0, since a source without edges is ranked by the bias alone.
-2. The start is the warmest at which the 20th best seller leads the median edge's target by at most 0.42, with the lift if any allows that. It needs only a count of nodes by degree, so it also serves a relation with few test edges, or a run with none.
+2. The start is the warmest at which the 20th best seller leads the median edge's target by at most 0.42, and [the 5th](bugs/lg3-nineteen-best-sellers-escaped-the-bound.md) by 0.6, with the lift if any allows that. It needs only a count of nodes by degree, so it also serves a relation with few test edges, or a run with none.
    At 10 B rows, .045 was near the best and .06 was not, with a ratio of about e^7.5. That night was not run again.
 3. If plain cosines lead the fitted strength by two standard errors, the next weaker one is taken, until they do not.
 

@@ -10,10 +10,16 @@ from tests.pipeline.embedding import embed
 
 SHOPPERS, BOUGHT, SHELF = 10_000, 12, 30
 FIRST_BEST = SHOPPERS // 20 * SHELF
-HEADS = {"a few": np.full(25, 3000), "Zipf": (7000 / np.arange(1, 500) ** 0.8).astype(int)}
+HEADS = {
+    "under twenty": np.full(19, 2100),
+    "a few": np.full(25, 3000),
+    "Zipf": (7000 / np.arange(1, 500) ** 0.8).astype(int),
+}
 
 
-@pytest.mark.parametrize(("head", "holdout_share"), [("a few", 0.01), ("a few", 0), ("Zipf", 0.01)])
+@pytest.mark.parametrize(
+    ("head", "holdout_share"), [("under twenty", 0), ("a few", 0.01), ("a few", 0), ("Zipf", 0.01)]
+)
 def test_lists_do_not_lose_to_plain_cosines(tmp_path, head, holdout_share):
     """Shoppers buy from the shelf of their niche, and best sellers at random."""
     random, sales = np.random.default_rng(0), HEADS[head]

@@ -293,9 +293,9 @@ SHARE_OF_ROOM = 1 / 3
 """The bias starts no warmer than this share of 1 - the cosine that a quarter of the held-out edges reach."""
 LENGTH_OF_A_LIST = 20
 """Recall is measured on so many places."""
-MOST_LEAD_OF_FAME = 0.42
-"""The most cosine by which the bias may start by favouring that many best sellers over the usual target. With
-more, they would fill every list from afar: see journal/a-bias-bounded-by-degrees.md."""
+MOST_LEADS_OF_FAME = {LENGTH_OF_A_LIST: 0.42, LENGTH_OF_A_LIST // 4: 0.6}
+"""The most cosine by which the bias may start by favouring so many best sellers over the usual target. With
+more, they would take their places in every list from afar: see journal/a-bias-bounded-by-degrees.md."""
 STANDARD_ERRORS_OF_NO_BIAS = 2.0
 """If plain cosines lead the fitted bias by this much, the fit takes the next weaker one."""
 FEWEST_TO_FIT = 50

@@ -30,7 +30,7 @@ class Spread(Columns):
         return cls(relations[firsts], types[firsts], handles.grades(kinds[firsts]), np.bincount(codes))
 
     def usual_and_famous(self, relation: int | None, labels: Labels) -> I64:
-        """The degrees of the median edge's target, and of the last best seller that a list has room for.
+        """The degrees of the median edge's target, and of the best sellers whose leads are bounded.
 
         They are of the type to which most edges lead.
         """
@@ -41,5 +41,5 @@ class Spread(Columns):
         commonest = np.bincount(own.types, own.nodes * degrees[own.grades], 1).argmax()
         nodes = np.bincount(own.grades, own.nodes * (own.types == commonest), len(degrees))
         edges = (nodes * degrees).cumsum()
-        famous = int(np.count_nonzero(nodes[::-1].cumsum() >= tuning.LENGTH_OF_A_LIST)) - 1
-        return degrees[[edges.searchsorted(edges[-1] / 2), max(famous, 0)]].astype(np.int64)
+        famous = len(nodes) - 1 - nodes[::-1].cumsum().searchsorted(list(tuning.MOST_LEADS_OF_FAME))
+        return degrees[[edges.searchsorted(edges[-1] / 2), *famous.clip(min=0)]].astype(np.int64)
