@@ -261,11 +261,15 @@ def test_many_rows_take_several_steps(shop, monkeypatch):
 
 @pytest.fixture
 def half_taken(shop, monkeypatch) -> str:
+    def fail_at_the_second(name, reached=[]):  # noqa: B006
+        reached.append(name)
+        assert len(reached) != 2
+
     monkeypatch.setattr(follower, "ROWS_OF_A_STEP", 400)
+    monkeypatch.setattr(follower, "crash_point", fail_at_the_second)
     shop.write(f"{TODAY}/0", hour(0, 1300))
-    for _ in range(2):
-        with shop.looking() as look:
-            look(should_stop=lambda: True)
+    with pytest.raises(AssertionError), shop.looking() as look:
+        look()
     assert shop.degrees().total() == shop.expected().total() - 2 * 500
     return f"{TODAY}/0"
 

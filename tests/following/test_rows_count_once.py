@@ -1,5 +1,6 @@
 """A step has the rows that a night would read, however files are cut, moved, rewritten or described."""
 
+import os
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -292,3 +293,26 @@ def test_originals_may_go_one_by_one_long_after_their_compaction(shop, new_rows,
                 look = stack.enter_context(shop.looking())
             look()
             assert shop.degrees() == expected
+
+
+def test_a_follower_may_meet_originals_and_their_rewrites_together(shop):
+    parts = [trade(1000, 0, 600, seed) for seed in range(4)]
+    whole = pd.concat(parts).sort_values("src")
+    expected = shop.expected() + shop.degrees_in(whole)
+    for number, rows in enumerate([*parts, *(whole[at : at + 1000] for at in range(0, 4000, 1000))]):
+        shop.write(f"{TODAY}/{number}", rows)
+        os.utime(shop.path(f"{TODAY}/{number}"), (0, 1 + number // 4))
+    with shop.looking() as look:
+        look()
+    assert shop.degrees() == expected
+
+
+def test_a_table_may_be_moved_and_another_be_added(shop):
+    shop.lake = shop.lake.rename(shop.folder / "moved")
+    with shop.looking() as look:
+        look()
+    (views := hour(0).assign(relation="viewed")).to_parquet(shop.folder / "views.parquet")
+    shop.source = [Table(shop.lake), Table(shop.folder / "views.parquet", relation="viewed")]
+    with shop.looking() as look:
+        look()
+    assert shop.degrees() == shop.expected() + shop.degrees_in(views)

@@ -100,6 +100,9 @@ def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found
     fresh = (left - repeats).sum() + len(
         places(at for at in own if _is_first_read_in(file, known.pieces[at]))
     )
+    # A row that a file which has gone had too is a real repeat, if another file has used up that excuse.
+    unexcused = repeats[count(gone) == 0].sum()
+    is_the_rest = unexcused >= max(_NEARLY_ALL * (repeats.sum() + fresh), (1 - _NEARLY_ALL) * len(hashes))
     ranks = np.arange(len(hashes)) - starts.repeat(wanted)
     is_new, is_left = np.empty((2, len(hashes)), np.bool_)
     is_new[order], is_left[order] = ranks < (left - repeats).repeat(wanted), ranks < left.repeat(wanted)
@@ -108,10 +111,7 @@ def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found
     return Verdict(
         is_new=is_new,
         is_repeat=is_left & ~is_new,
-        has_little_else=bool(
-            elsewhere >= _NEARLY_ALL * len(hashes)
-            or (is_clear and repeats.sum() >= _NEARLY_ALL * (repeats.sum() + fresh))
-        ),
+        has_little_else=bool(elsewhere >= _NEARLY_ALL * len(hashes) or (is_clear and is_the_rest)),
         has_little_new=bool(is_clear and len(hashes) - fresh >= _NEARLY_ALL * len(hashes)),
         originals={known.owners[at] for at in staying} | {known.pieces[at].file for at in beside},
         copies=Piece(file, span_of(their_times), len(excused), are_copies=True, inherits=tuple(inherits)),

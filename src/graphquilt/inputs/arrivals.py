@@ -5,7 +5,6 @@ A new file may repeat rows of the others. `following.copies` sees to that.
 
 import math
 import time
-from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
@@ -86,7 +85,7 @@ class Arrival(NamedTuple):
 
 class Found(NamedTuple):
     arrivals: list[Arrival]
-    """Oldest first, and a file that may be a compaction after its originals."""
+    """In the order in which they were written, so that a compaction comes after all its originals."""
     gone: set[FileKey]
     """The files that were rewritten or removed, or have expired."""
     faults: list[str]
@@ -264,7 +263,12 @@ class Arrivals:
 
         arrivals = sorted(
             filter(None, in_parallel(look_at, [key for key in pending if not waits(key, gone)])),
-            key=lambda each: (each.seen.span.latest, each.file.metadata.rows if each.file else 0, each.seen),
+            key=lambda each: (
+                self.present[each.seen[:3]][1].written,
+                each.seen.span.latest,
+                each.file.metadata.rows if each.file else 0,
+                each.seen,
+            ),
         )
         return Found(
             arrivals, gone, sorted(faults), {key: table for table, key in keys.items()}, self.seen.keys()
@@ -272,18 +276,18 @@ class Arrivals:
 
     def _require_same_readings(self, keys: dict[FoundTable, str]) -> None:
         """Or all of a table's rows would look new. One may still be added, or be found in another place."""
-        left = Counter(reading for key, reading in self._readings.items() if key not in keys.values())
-        added = {table: reading_of(table) for table, key in keys.items() if key not in self._readings}
+        left = {reading for key, reading in self._readings.items() if key not in keys.values()}
+        now = {key: reading_of(table) for table, key in keys.items()}
+        moved = {reading for key, reading in now.items() if key not in self._since}
         for table, key in keys.items():
-            if table in added:
-                is_same = left[added[table]] or not left - Counter(added.values())
-            else:
-                is_same = self._readings[key] in ("", reading_of(table))
+            is_known = key in self._readings
+            is_same = self._readings[key] in ("", now[key]) if is_known else now[key] in left or left <= moved
             if not is_same:
                 raise BadInputError(
                     f"{table.name} is read in another way than the night or its steps read it, with other "
                     "columns, names or options. Undo that, or make a night"
                 )
+        self._readings |= {key: now[key] for key in self._readings.keys() & now.keys()}
 
     def _is_pending(self, key: FileKey, table: FoundTable) -> bool:
         if (seen := self.seen.get(key)) is None:
