@@ -107,8 +107,14 @@ def test_a_run_continues_one_that_was_divided_otherwise(night, folder, first, ch
 def test_an_unrelated_graph_with_the_same_ids_is_embedded_as_if_it_came_first(night, folder, first):
     after, fresh = embed(night, folder, first, graph_seed=1)[0], embed(night, folder, graph_seed=1)[0]
     assert (first.rows_of(after.nodes) >= 0).mean() > 0.9
-    turned, plain = after.vectors[::20], fresh.vectors[::20]
-    assert np.abs(turned @ turned.T - plain @ plain.T).max() < 0.02  # A turn rounds them anew.
+    # A bias has the trainer's own estimate for its node, which no turn touches.
+    assert np.array_equal(after.biases, fresh.biases)
+    assert np.array_equal(after.partitions, fresh.partitions)
+    is_idle = after.degrees == 0
+    assert np.array_equal(after.vectors[is_idle], fresh.vectors[is_idle])
+    turned, plain = after.vectors[~is_idle], fresh.vectors[~is_idle]
+    left, _, right = np.linalg.svd(turned.T @ plain)
+    assert (turned @ left @ right * plain).sum(axis=1).min() > 0.9995  # A turn rounds them anew.
     assert after.status["drift"] > 0.5
 
 

@@ -52,9 +52,10 @@ class Read:
         biases, degrees = found.biases, found.degrees
         base_bias, _ = read_degrees(done.blobs, [(shard.degrees, bucket) for shard, bucket in buckets])
         self.degrees = degrees[rows]
-        biases -= manifest.ranking.biases(
-            relation, popularity=0 * degrees, degrees=degrees, base_bias=0 * base_bias
-        )
+        ranking = manifest.ranking
+        if edges := ranking.edges_by_relation.get(relation) if relation else ranking.edges:
+            lift = 133 * max(0.12 / ranking.temperature_of(relation) - 1, 0)  # As docs/formats.md has it.
+            biases -= np.minimum(lift * degrees / edges, 1)
         self.popularity = np.expm1(biases / manifest.ranking.temperature_of(relation) - 8 * base_bias)[rows]
 
 
