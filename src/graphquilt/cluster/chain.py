@@ -67,12 +67,7 @@ class CommitGroups:
         with self._changed:
             self._queue.append(commit)
         while group := self._await_turn(commit):
-            try:
-                self._settle(group)
-            except Exception as error:
-                for each in group:
-                    if not each.reply.done():
-                        each.reply.set_exception(error)
+            _or_fail(self._settle, group)
             with self._changed:
                 self._is_busy = False
                 self._changed.notify_all()
@@ -152,8 +147,7 @@ class Chain:
             except LeaseEndedError as error:  # etcd does not say whose, and has applied nothing.
                 if len(group) == 1:
                     group[0].reply.set_exception(error)
-                for half in _halves(group):
-                    self._settle(attempt, half)
+                _in_halves(partial(self._settle, attempt), group)
                 return
             for commit in group:
                 if revision:
@@ -169,8 +163,7 @@ class Chain:
                 return verdict
             if len(group) == 1:
                 group[0].reply.set_result({"header": verdict["header"]})
-            for half in _halves(group):
-                self._judge(half)
+            _in_halves(self._judge, group)
         return None
 
     def _try_link(self, request: Json, base: Link) -> int | None:
@@ -214,5 +207,23 @@ class Chain:
             raise OutcomeUnknownError(str(error)) from error
 
 
-def _halves(group: list[Commit]) -> tuple[list[Commit], list[Commit]]:
-    return group[: len(group) // 2], group[len(group) // 2 :]
+def _or_fail(work: Callable[[list[Commit]], object], group: list[Commit]) -> None:
+    try:
+        work(group)
+    except Exception as error:
+        for each in group:
+            if not each.reply.done():
+                each.reply.set_exception(error)
+
+
+def _in_halves(work: Callable[[list[Commit]], object], group: list[Commit]) -> None:
+    """Both at once, since their commits are independent. In turn, a few failures would outlast any client."""
+    if middle := len(group) // 2:
+        other = threading.Thread(target=_or_fail, args=[work, group[:middle]], daemon=True)
+        with suppress(RuntimeError):  # Without a thread they take turns.
+            other.start()
+        _or_fail(work, group[middle:])
+        if other.ident:
+            other.join()
+        else:
+            _or_fail(work, group[:middle])
