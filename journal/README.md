@@ -43,6 +43,7 @@ Where things stand: [what a night costs](what-the-new-night-costs.md), [where a 
 | [A vector moves with its evidence](a-vector-moves-with-its-evidence.md), [a bias bounded by degrees](a-bias-bounded-by-degrees.md) | Where a changed node starts, and why best sellers fill no list |
 | [A verdict for each day](a-verdict-for-each-day.md) | What the checks compare a new day with |
 | [A column has its table's type](a-column-has-its-tables-type.md), [a file excuses its rows once](a-file-excuses-its-rows-once.md) | What a condition and a step read |
+| [What 0.7 leaves open](what-0.7-leaves-open.md) | The bugs that stay, what was not shown, and what the fixes cost |
 | [The targets that 0.6 missed](the-targets-that-0.6-missed.md) | Where the work on speed starts |
 
 ## Reading older entries

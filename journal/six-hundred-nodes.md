@@ -21,7 +21,7 @@ The lake was that of `benchmarks fleet`: 315 M rows with UUIDs, 16.4 M nodes and
 | A reader, through the second night with faults | 1,750 lookups, with no error or changed answer. The median took 48 ms | |
 | `verify` | Three sound copies of all 66 GB, in 17 s | |
 
-The second election came as a standby took the leader for cut off from the stores, which were still starting. The fresh night was not repeated calm.
+The second election came as a standby took the leader for cut off from the stores, which were still starting. That was mended afterwards, and shown only in a simulated test. The fresh night was not repeated calm.
 
 **The nights are slow.** 315 M rows on 600 nodes took longer than 1.3 B had on 200 (192 s). The calm night's tasks used 2,000 CPU seconds, which is ten for each core, and the median core was a fifth busy when we looked.
 Every gather goes to 600 stores, and 128 partitions leave most slots empty. No table of phases was taken.

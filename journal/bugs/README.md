@@ -2,6 +2,10 @@
 
 Each file says how a bug showed, what caused it, how it was fixed and which test shows it. [The known issues](../../docs/known-issues.md) list those that are still open.
 
+## Bugs of f82213be
+
+Their files begin with the finder's id, such as `jo1` or `la2`. Their fixes took [the decisions of 0.7](../README.md#the-decisions-of-07). [What is left of them](../what-0.7-leaves-open.md) has its own page.
+
 ## Bugs of 9a4aec29
 
 Their fixes took four decisions: [keeping older releases out](../keeping-older-releases-out.md), [holds that lapse](../holds-that-lapse.md), [what a restored catalog keeps](../what-a-restored-catalog-keeps.md) and [a server that waits for nobody](../a-server-that-waits-for-nobody.md).
