@@ -166,3 +166,27 @@ def test_no_skipped_row_is_quoted_once_anything_is_erased(tmp_path):
     command(home, *night)
     assert "orders.csv" in (said := command(home, "status"))
     assert GONE[0] not in said
+
+
+def test_a_catalog_that_has_gone_back_to_a_merged_segment_that_is_lost_gets_its_list_again(bare):
+    catalog, blobs = bare
+    [first] = erasures.add(catalog, blobs, "a", pa.array([0])).segments
+    head = catalog.get("erased-last").value
+    for id in range(1, 9):
+        whole = erasures.add(catalog, blobs, "a", pa.array([id]))
+    assert first not in whole.segments
+    catalog.commit(expect={}, put={"erased-last": head})
+    blobs.delete([first.blob])
+    assert not erasures.gather(catalog, blobs).doubt
+    assert Erased.read(catalog, blobs).erasures == whole.erasures
+
+
+@pytest.mark.parametrize("is_rotten", [False, True])
+def test_starting_over_says_so_if_a_part_of_the_list_is_lost(bare, tmp_path, is_rotten):
+    catalog, blobs = bare
+    for id in (7, 8):
+        first, *_ = erasures.add(catalog, blobs, "a", pa.array([id])).segments
+    catalog.commit(expect={}, delete=["erased-last"])
+    file = tmp_path / "blobs/erased" / first.blob.digest
+    file.write_bytes(bytes(first.blob.size)) if is_rotten else file.unlink()
+    assert "lost or damaged" in erasures.gather(catalog, blobs).doubt

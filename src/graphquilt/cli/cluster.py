@@ -125,23 +125,24 @@ def restore(
     """Start the catalog again in a new epoch, from a backup or else from the best of the members' disks."""
     from graphquilt.cluster.restore import restore
 
-    echo(f"The catalog is running, in epoch {restore(home, file, accept_loss=accept_loss, say=echo).number}.")
+    epoch = restore(home, file, accept_loss=accept_loss, say=echo)
     if accept_loss:
         carry_erasures_over(home)
+    echo(f"The catalog is running, in epoch {epoch.number}.")
 
 
 def carry_erasures_over(home: Home) -> None:
     """After a catalog has begun anew or gone back, take from the stores the erasures that it lacks."""
     from graphquilt.runs import erasures
 
-    doubt = "the stores have no list of erased nodes, and version 0.6 left none there"
     try:
         with closing(home.catalog()) as catalog, closing(home.blobs()) as blobs:
             _, unheard = blobs.all_spaces()
-            erased, is_on_the_stores = erasures.gather(catalog, blobs)
-        if is_on_the_stores:
+            erased, doubt = erasures.gather(catalog, blobs)
+        if erased:
             echo(f"The list of erased nodes has {len(erased.erasures):,} erasure(s).")
-            doubt = f"{min(unheard)} gave no answer, and may have more of it" if unheard else ""
+        if unheard:
+            doubt = f"{min(unheard)} gave no answer, and may have more of the list"
     except UnavailableError as error:
         doubt = str(error)
     if doubt:

@@ -28,8 +28,8 @@ from graphquilt.inputs.erased import (
     digest_after,
 )
 from graphquilt.inputs.erased_hashes import ENTRY, Entries, hashes_of, numbered
-from graphquilt.storage.blobs import Blobs
-from graphquilt.storage.catalog import Catalog
+from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.catalog import ABSENT, Catalog
 from graphquilt.storage.formats import ERASED_LIST, HEADER
 
 _IDS_AT_ONCE: Final = 500_000
@@ -51,7 +51,7 @@ def add(catalog: Catalog, blobs: Blobs, type: str, ids: pa.Array, *, is_understo
                 type=type, nodes=len(some), time=time.time(), key=key, is_understood=is_understood
             )
             new = erasure, hashes_of(type, key, some)
-            is_added = _commit(catalog, blobs, erased, _extended(blobs, erased, [new]))
+            is_added = _replace(catalog, blobs, erased, _extended(blobs, erased, [new]))
             erased = moved(catalog, blobs, erased)
     return erased
 
@@ -59,15 +59,22 @@ def add(catalog: Catalog, blobs: Blobs, type: str, ids: pa.Array, *, is_understo
 def moved(catalog: Catalog, blobs: Blobs, known: Erased | None = None) -> Erased:
     """The list, once any hashes of 0.6 have left the catalog. As any write does, that shuts 0.6 out first."""
     while (erased := Erased.read(catalog, blobs, known)) and not erased.segments:
-        if _commit(catalog, blobs, erased, _extended(blobs, Erased(), erased.with_hashes(blobs))):
+        if _replace(catalog, blobs, erased, _extended(blobs, Erased(), erased.with_hashes(blobs))):
             catalog.delete_prefix(OF_0_6)
     return erased
 
 
-def _commit(catalog: Catalog, blobs: Blobs, before: Erased, after: Erased) -> bool:
-    if blobs.secure([each.blob for each in after.segments if each not in before.segments]):
+def _replace(catalog: Catalog, blobs: Blobs, before: Erased, after: Erased) -> bool:
+    new = [each.blob for each in after.segments if each not in before.segments]
+    return _commit(catalog, blobs, before.fence, new, after)
+
+
+def _commit(
+    catalog: Catalog, blobs: Blobs, fence: dict[str, int], new: list[BlobRef], erased: Erased
+) -> bool:
+    if blobs.secure(new):
         raise UnavailableError("a store lost the list of erased nodes as it was written: repeat this")
-    return catalog.commit(expect=before.fence, put={LAST: _head_of(after)}) is not None
+    return catalog.commit(expect=fence, put={LAST: _head_of(erased)}) is not None
 
 
 def _head_of(erased: Erased) -> bytes:
@@ -124,8 +131,8 @@ def _not_merged(sizes: Sequence[int], new: int) -> int:
 
 class Gathered(NamedTuple):
     erased: Erased
-    is_on_the_stores: bool
-    """Whether they had any of it. Version 0.6 left nothing there."""
+    doubt: str
+    """Why it may lack an erasure, unless the stores that answered showed all that they ever had."""
 
 
 def gathered(blobs: Blobs, base: Erased, others: Iterable[Erased] = ()) -> Gathered:
@@ -133,7 +140,12 @@ def gathered(blobs: Blobs, base: Erased, others: Iterable[Erased] = ()) -> Gathe
 
     A segment whose command was killed before its commit counts too, since somebody asked for that erasure.
     """
-    stored = list(_stored(blobs))
+    listed = blobs.contents({ERASED_LIST})
+    stored = list(_readable(blobs, listed))
+    places = {at for part in (base, *stored) for at in range(part.first, part.first + len(part.erasures))}
+    doubt = "" if listed else "the stores have no list of erased nodes, and version 0.6 left none there"
+    if len(stored) < len(listed) or len(places) <= max(places, default=-1):
+        doubt = "a part of the list of erased nodes is lost or damaged"
     lacking: dict[str, tuple[int, Hashed]] = {}
     for part in chain(others, stored):
         if any(not (base.count_at(each.digest) or each.digest in lacking) for each in part.erasures):
@@ -142,7 +154,7 @@ def gathered(blobs: Blobs, base: Erased, others: Iterable[Erased] = ()) -> Gathe
                     if not base.count_at(each[0].digest):
                         lacking.setdefault(each[0].digest, (at, each))
     if not lacking:
-        return Gathered(base, bool(stored))
+        return Gathered(base, doubt)
     # In this order they get the digests that they had. Two commands may have written the same ids at once.
     ordered = [each for _, each in sorted(lacking.values(), key=lambda found: (found[0], found[1][0].time))]
     by_hashes = {hashes.tobytes(): (erasure, hashes) for erasure, hashes in ordered}
@@ -151,12 +163,12 @@ def gathered(blobs: Blobs, base: Erased, others: Iterable[Erased] = ()) -> Gathe
     new = list(by_hashes.values())
     if not base.segments:
         base, new = Erased(), [*base.with_hashes(blobs), *new]
-    return Gathered(_extended(blobs, base, new), bool(stored))
+    return Gathered(_extended(blobs, base, new), doubt)
 
 
-def _stored(blobs: Blobs) -> Iterator[Erased]:
+def _readable(blobs: Blobs, segments: Iterable[BlobRef]) -> Iterator[Erased]:
     """Each segment that can be read, as a stretch of some list."""
-    for listed in blobs.contents({ERASED_LIST}):
+    for listed in segments:
         with suppress(BlobLostError):
             _, width, count, salt = HEADER.unpack_from(blobs.read_whole(listed).data)
             blob = listed._replace(width=width, count=count, salt=salt)
@@ -168,9 +180,17 @@ def _stored(blobs: Blobs) -> Iterator[Erased]:
 def gather(catalog: Catalog, blobs: Blobs, others: Sequence[Erased] = ()) -> Gathered:
     """Give a catalog that has begun anew, or has gone back, the erasures that it lacks."""
     while True:
-        before = Erased.read(catalog, blobs)
-        found = gathered(blobs, before, others)
-        if found.erased.digest == before.digest or _commit(catalog, blobs, before, found.erased):
+        last = catalog.get(LAST)
+        try:
+            found = gathered(blobs, Erased.read(catalog, blobs), others)
+        except ListLostError:  # It may name segments that have been merged since, which nobody repairs.
+            found = gathered(blobs, Erased(), others)
+            if not (last and found.erased.count_at(Head.of(last.value).digest)):
+                raise
+        new = [each.blob for each in found.erased.segments]
+        if set(new) <= set(Head.of(last.value if last else None).segments):
+            return found
+        if _commit(catalog, blobs, {LAST: last.revision if last else ABSENT}, new, found.erased):
             return found
 
 

@@ -3,6 +3,7 @@
 import threading
 from collections import OrderedDict
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
+from contextlib import suppress
 from itertools import compress
 from typing import Final, NamedTuple
 
@@ -120,6 +121,8 @@ class Answers:
         if erased is not self._erased:
             self.run._pin.erased = erased
             self.recent, self._erased = RecentNodes(), erased
+            with suppress(UnavailableError):  # Requests then read what they need, or fail.
+                self.run._hidden.loaded(self.run.blobs)  # So that they need no store.
 
     def warm(self, preload: Collection[str], searched: Set[Searched], probes: Iterable[Probe]) -> None:
         """Read what the first requests would wait for, and load the kernels that they need."""
