@@ -1,5 +1,7 @@
 # A gateway that says "later"
 
+[Six hundred real nodes](six-hundred-nodes.md) have their own entry.
+
 ## The problem
 
 600 sound nodes never formed a cluster on 200 real machines ([jv1](bugs/jv1-a-large-fleet-never-formed.md)). A gateway could answer 4,000 polls a second, but only about 200 new connections, and every timeout made a new one.

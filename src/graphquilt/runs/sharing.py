@@ -6,8 +6,9 @@ that one is kept meanwhile. So a blob that no run names will never be named agai
 """
 
 from collections.abc import Collection, Iterable
+from typing import Annotated, Any, TypeAlias
 
-from pydantic import ValidationError
+from pydantic import BaseModel, Field, ValidationError
 
 from graphquilt.dataflow import cache
 from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
@@ -16,19 +17,34 @@ from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.grouping import grouped
 
+_Value: TypeAlias = Annotated[BlobRef | Any, Field(union_mode="left_to_right")]
+
+
+class _Names(BaseModel):
+    """The fields of a `published.format.Manifest` that name blobs."""
+
+    shards: list[dict[str, _Value]]
+    parts: list[dict[str, _Value]] = []
+    cells: list[BlobRef] = []
+    cell_lists: list[BlobRef] = []
+    row_sample: BlobRef | None = None
+    unseen: BlobRef | None = None
+    directory: BlobRef | None = None
+
 
 def named_by_manifest(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
     return named_by(blobs, run.manifest) if run.manifest else []
 
 
 def named_by(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:
-    """The manifest itself is among them."""
-    from graphquilt.published.format import Manifest  # `cancel` has no need of Numba.
-
+    """The manifest itself is among them. Its model would load Numba, which `rollback` has no need of."""
     try:
-        return [manifest, *Manifest.read(blobs, manifest).refs]
+        refs = _Names.model_validate_json(bytes(blobs.read_sections([(manifest, 0)])[0]))
     except ValidationError:  # It is another pipeline's.
         return [manifest]
+    values = [value for each in (*refs.shards, *refs.parts) for value in each.values()]
+    values += refs.row_sample, refs.unseen, refs.directory, *refs.cells, *refs.cell_lists
+    return [manifest, *(value for value in values if isinstance(value, BlobRef))]
 
 
 def published_again(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
