@@ -36,7 +36,7 @@ Items 5, 6 and 8 of the review of the design, and the three states of a machine,
 
 ## What the fixes cost
 
-- The source grew from 81,900 lines to about 87,800. It was meant not to grow. `following/follower.py` should be split.
+- The source grew from 81,900 lines to about 87,600. It was meant not to grow. `following/follower.py` should be split.
 - The format is 7. `keep` leaves the outputs of 0.6 to be deleted by hand.
 - Steps and repeated commands wait for silent stores. A dead store's third copies wait 1 to 10 minutes. A call may wait five minutes for a busy catalog.
 - Real repeats of rows are served 30 s later. A step's mean delay was 9.2 s for 8, on a busy machine.

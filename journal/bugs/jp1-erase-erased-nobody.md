@@ -10,7 +10,7 @@
 
 Lookups cannot find `McCoy` from `mccoy`, so up to 20 M nodes the run's ids are also read and compared. At the full size that would be 80 GB for each command.
 
-A tester of the fix found three gaps. A header that had been erased with one file excused every later file (ld1), so the first line alone no longer counts as erased before. The ids of steps were not compared (ld4).
+An outside test of the fix found three gaps. A header that had been erased with one file excused every later file (ld1), so the first line alone no longer counts as erased before. The ids of steps were not compared (ld4).
 A rightly erased `xAb` was refused in a repeat beside a living `xAB` (ld5), so an erasure now records that it was understood. One known id still lets a file's other lines pass, with the warning, unless one is near an id.
 
 **Cost.** A job that may send only ids which the run lacks needs the flag. The outside scripts js2 and js5 are such jobs.
