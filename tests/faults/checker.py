@@ -232,6 +232,7 @@ def readers_are_served(history: History) -> Findings:
         rightly = event.op == "export" and run and history.reference(run) is None
         if not event.ok and event.sent.get("has_hold") is False:
             rightly = not history.reason_to_keep(event.sent["run"], event.end)
+        rightly = rightly or operator_rules.is_stopped_by_a_rollback(history, event)
         if not (event.ok or rightly or history.in_outage(event)):
             yield event, f"{event.op} failed: {event.got['error']}"
 

@@ -1,6 +1,7 @@
 """The rules for what operators do while runs go on: cancel, promote and rollback, and for retention."""
 
 import math
+import re
 from collections.abc import Iterator
 
 from tests.faults.history import Event
@@ -78,6 +79,32 @@ def may_be_rolled_back(history: History, run: str, client: Event) -> bool:
         switch.end > since and switch.start < client.end and not _comes_after(history, switch.run, run)
         for switch in history.switches
         if switch.event.op == "rollback" and switch.run != run
+    )
+
+
+def is_stopped_by_a_rollback(history: History, export: Event) -> bool:
+    """Whether it exited 3, unmarked, for a run that a rollback may have left while it was being written."""
+    said = re.search(r"exited with 3: .*error: run (\S+) was rolled back", export.got.get("error", ""), re.S)
+    if export.op != "export" or not said or export.got.get("whole") is not False:
+        return False
+    run = said[1]
+    if run not in history.published or is_surely_rolled_back(history, run, export):
+        return False
+    returns = [switch for switch in history.switches if switch.run == run]
+    for seen in history.sightings:
+        if seen.got["run"] == run:
+            if seen.start > export.end and not any(switch.end > export.start for switch in returns):
+                return False  # It is still current afterwards.
+        elif not export.sent["run"] and history.published[run] < seen.start and seen.end < export.start:
+            may_be_back = any(switch.end > seen.start and switch.start < export.end for switch in returns)
+            if not may_be_back:
+                return False  # It had been replaced before.
+    return export.sent["run"] in (None, run) and any(
+        switch.event.op == "rollback"
+        and switch.start < export.end
+        and export.start < switch.end
+        and (switch.run is None or _comes_after(history, run, switch.run))
+        for switch in history.switches
     )
 
 

@@ -150,7 +150,10 @@ class Readers:
 
 def export(commands: Commands, recording: Recording, folder: Path, run: str | None) -> None:
     with recording.call("export", run=run) as got:
-        commands.do("export", folder, *(["--run", run] if run else []))
+        try:
+            commands.do("export", folder, *(["--run", run] if run else []))
+        finally:
+            got["whole"] = (folder / "_SUCCESS").exists()
         got["run"] = json.loads((folder / "_EXPORT").read_text())["run_id"]
-        got.update(summarise_export(folder), whole=(folder / "_SUCCESS").exists())
+        got.update(summarise_export(folder))
     shutil.rmtree(folder, ignore_errors=True)

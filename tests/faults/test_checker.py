@@ -98,6 +98,18 @@ def test_one_wrong_answer_is_found(promise: str, event: Event) -> None:
     assert promise in {violation.promise for violation in check([*SOUND, event])}
 
 
+def test_only_a_rollback_of_its_own_run_while_it_is_written_may_stop_an_export() -> None:
+    def is_excused(at: float = 300, run: str = "b", code: int = 3, *, whole: bool = False) -> bool:
+        error = f"CommandError: `export` exited with {code}: error: run {run} was rolled back, so nothing"
+        export = Event("export", at, at + 5, {"run": None}, {"error": error, "whole": whole})
+        rollback = Event("rollback", 302, 304, {"run": None}, {"exit": 0, "run": "a", "said": ""})
+        return "readers_are_served" not in {each.promise for each in check([*SOUND, rollback, export])}
+
+    assert is_excused()
+    assert not any([is_excused(at=290), is_excused(at=310), is_excused(run="a"), is_excused(code=1)])
+    assert not is_excused(whole=True)
+
+
 def test_only_a_reader_without_a_hold_may_lose_its_run_and_only_to_retention() -> None:
     later = [
         event
