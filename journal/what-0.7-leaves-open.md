@@ -32,6 +32,7 @@ Items 5, 6 and 8 of the review of the design, and the three states of a machine,
 - jg1's script was never seen to exit 0, though its requests are refused. Those of lb3 and lb7 were not run after their fixes. js11's and jk17's held only as edited copies.
 - Most scripts were run on their fixer's branch, and only about twenty on the merged code. Most new tests were not run against f82213be, where the scripts show their bugs.
 - The floors of Gowalla's ten nights, gowalla-50, the words and the markets were not measured again. K21 is only partly mended.
+- The checker in tests/outside still counts an export that a rollback stopped (jk7) as a reader that was turned away. No test there meets the case.
 - No outside test has seen the fixes of lf1 to lf10, lg1 to lg5 and lh1 to lh3, or the checks on bad nights.
 
 ## What the fixes cost

@@ -449,7 +449,7 @@ def test_a_client_finds_a_blob_on_stores_that_were_added_since_it_began(idle_clu
         blob = seal_sections("run", [b"saved"])
         Disk(home.data_dir("store-2") / "store", "store-2").put(blob, "ours")
         assert worker.read_sections([(blob.ref, 0)]) == [b"saved"]
-        assert leader.surely_lost([blob.ref], overdue=True) == []
+        assert leader.gone([blob.ref], overdue=True) == []
 
 
 def test_workers_that_were_not_restarted_read_saved_partitions_from_added_stores(cli, gate, tmp_path):

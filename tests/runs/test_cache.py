@@ -310,12 +310,13 @@ def test_a_damaged_cache_costs_only_time(lake, tmp_path, damage):
         copies = [ref for ref in everything if ref.size > 50_000 and not ref.space.endswith(".cache")]
         chosen = {"index": [last.cache], "copies": copies, "everything": everything}
         assert command("verify", "--home", home).exit_code == 0
-        for ref in chosen.get(what) or cached(home, last, what)[-1:]:
+        damaged = chosen.get(what) or cached(home, last, what)[-1:]
+        for ref in damaged:
             damage(file_of(home, ref))
-        assert command("verify", "--home", home, "--run", last.id).exit_code == 0
-        assert ("--reread" in command("verify", "--home", home).output) == (damage is flip_every_section), (
-            what
-        )
+        # The list of the night's files is in the cache, but its steps need it too.
+        assert command("verify", "--home", home, "--run", last.id).exit_code == (what == "everything"), what
+        is_as_in_a_backup = damage is os.unlink and last.cache in damaged
+        assert ("--reread" in command("verify", "--home", home).output) != is_as_in_a_backup, what
         lake.add_late_rows()
         last = night(lake, home)
         assert last.facts.digest == night(lake, calm).facts.digest, what

@@ -55,10 +55,16 @@ def _suits(previous: RunRecord, run: RunRecord) -> bool:
 
 
 def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:
-    """Write the index of a complete run's cache. If it has borrowed one that is lost, it leaves none."""
+    """Write the index of a complete run's cache.
+
+    It leaves none if it has borrowed one that is lost, or if it made room and has not made all of it again.
+    """
     with suppress(BlobMissedError):
         copies = known_blobs(blobs, run.spec.snapshot.known_files)
-        return cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, results, copies)
+        index = cache.write_index(blobs, run.space_of("index") + FOR_NEXT_RUN, results, copies)
+        doubtful = cache.outputs(blobs, index) if index and run.snapshot_space != run.space else []
+        if not doubtful or sharing.still_there(blobs, doubtful) == doubtful:
+            return index
     return None
 
 

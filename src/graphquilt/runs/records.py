@@ -18,7 +18,7 @@ from graphquilt.pipeline.facts import Census, Foreseen, RunFacts
 from graphquilt.runs.dates import Date, date_of_id, moment, parse_date
 from graphquilt.settings import CheckSettings, Frozen
 from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.formats import OVERLAY, STEP_INPUT
+from graphquilt.storage.formats import OVERLAY, SIGNATURES, STEP_INPUT
 from graphquilt.upgrade import doubts
 
 State: TypeAlias = Literal["running", "published", "held", "refused", "failed", "cancelled"]
@@ -518,7 +518,8 @@ class RunRecord(Frozen):
     def spaces_given_up(self) -> set[str]:
         """Those of the drafts. Its receipts may name them until it is driven again."""
         drafts = range(self.drafts_given_up * self.is_resumable)
-        return {self.changed(drafts_given_up=n).space_of(step) for n in drafts for step in PUBLISHING_STEPS}
+        spaces = {self.changed(drafts_given_up=n).space_of(step) for n in drafts for step in PUBLISHING_STEPS}
+        return spaces | {space + SIGNATURES for space in spaces}
 
     @property
     def snapshot_space(self) -> str:

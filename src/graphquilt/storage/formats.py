@@ -42,6 +42,8 @@ OVERLAY = "-overlay"
 """The end of the name of the precious space that holds a night's steps."""
 STEP_INPUT = "-stepped"
 """Likewise for the rows that they took."""
+SIGNATURES = "-signatures"
+"""Added to the name of the directory's space. They tell a node's neighbours, so they are not for readers."""
 ERASED_LIST = "erased"
 """The precious space of the list of erased nodes."""
 

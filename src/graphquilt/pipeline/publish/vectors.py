@@ -35,6 +35,7 @@ from graphquilt.pipeline.train.leanings import OwnLeanings
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.parts import PartNodes, write_part
 from graphquilt.storage.blobs import SCRATCH, BlobRef
+from graphquilt.storage.formats import SIGNATURES
 
 
 class Listings(Degrees):
@@ -157,7 +158,7 @@ def write_directory(
         degrees=put(buckets.of_degrees(base_bias, degrees)),
         popularity=put(popularity) if popularity else None,
         signatures=task.blobs.put_sections(
-            task.space + "-signatures",  # They tell a node's neighbours, so this space is not for readers.
+            task.space + SIGNATURES,
             [signed.signatures, signed.checksums, imprints.to_bytes()],
             task.index,
         ),
