@@ -8,6 +8,7 @@ The ids are those of the outside tests of f82213be, and of the tests of its fixe
 - **K2:** a bucket that was copied back by hand passes unrefused if it has no record of its URL, or was copied after a killed command and put back without its unchanged objects.
 - A block-level clone of a folder at the same path inherits the owner of outputs, and so does a copy of one's own etcd under the same names. Its `keep` can delete the original's.
 - By the code, a read that gets EIO from every copy at once still says that the blob is lost. No step is dropped for that.
+- A night's list of files is repaired only once its tasks are done. Two stores that are replaced in turn during one night can take both copies.
 - Merged segments of the erased list are not repaired, though an unfinished night may name one.
 
 ## Wrong answers and leaks

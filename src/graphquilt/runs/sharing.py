@@ -13,6 +13,7 @@ from pydantic import BaseModel, Field, ValidationError
 from graphquilt.dataflow import cache
 from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
 from graphquilt.inputs.snapshot import snapshot_blobs
+from graphquilt.inputs.splits import Snapshot
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import BlobRef, Blobs
 from graphquilt.storage.grouping import grouped
@@ -74,10 +75,13 @@ def still_there(blobs: Blobs, cached: list[BlobRef], absent: Collection[str] = (
 
 def lists_of(run: RunRecord) -> list[BlobRef]:
     """A complete run keeps these of its snapshot, from which its steps learn what it has read."""
-    snapshot = run.spec.snapshot
+    return lists_in(run.spec.snapshot) if run.has_vectors else []
+
+
+def lists_in(snapshot: Snapshot) -> list[BlobRef]:
     lists = snapshot.listing, snapshot.known_files, snapshot.erased_list
     has_roster = snapshot.known_files and snapshot.known_files.count > 1  # Without one, no list was kept.
-    return list(filter(None, lists)) if run.has_vectors and has_roster else []
+    return list(filter(None, lists)) if has_roster else []
 
 
 def by_space(blobs: Blobs, runs: Iterable[RunRecord]) -> dict[str, list[BlobRef]]:
