@@ -9,6 +9,7 @@ The ids are those of the outside tests of f82213be, and of the tests of its fixe
 - A block-level clone of a folder at the same path inherits the owner of outputs, and so does a copy of one's own etcd under the same names. Its `keep` can delete the original's.
 - By the code, a read that gets EIO from every copy at once still says that the blob is lost. No step is dropped for that.
 - A night's list of files is repaired only once its tasks are done. Two stores that are replaced in turn during one night can take both copies.
+- By the code, a catalog that went back with all its witnesses does not set a later disk aside once it has made more commits than it lost: `Joining.prepare` takes a higher head for proof. That probably failed `test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk` once, on a busy machine. Keeping each disk whose very head no witness has was tried. Three tests of the catalog's members then failed, for causes not yet known, so it is not in.
 - Merged segments of the erased list are not repaired, though an unfinished night may name one.
 
 ## Wrong answers and leaks
@@ -33,6 +34,7 @@ Items 5, 6 and 8 of the review of the design, and the three states of a machine,
 - jg1's script was never seen to exit 0, though its requests are refused. Those of lb3 and lb7 were not run after their fixes. js11's and jk17's held only as edited copies.
 - Most scripts were run on their fixer's branch, and only about twenty on the merged code. Most new tests were not run against f82213be, where the scripts show their bugs.
 - The floors of Gowalla's ten nights, gowalla-50, the words and the markets were not measured again. K21 is only partly mended.
+- `test_upgrading_every_machine_in_turn_loses_no_run` once missed a warning of `cluster status`, on a very busy machine. The cause is not known.
 - The checker in tests/outside still counts an export that a rollback stopped (jk7) as a reader that was turned away. No test there meets the case.
 - No outside test has seen the fixes of lf1 to lf10, lg1 to lg5 and lh1 to lh3, or the checks on bad nights.
 
