@@ -448,13 +448,14 @@ def test_a_kept_halo_has_one_copy_goes_with_its_cache_and_is_not_missed(lake, tm
         assert record.spec.keeps_halo == (number > 0) and not record.restarts
         if number == 2:
             with closing(cluster.home.blobs()) as blobs:
-                assert blobs.audit(cached(home, record, "last_stitch.halo"), deep=True) == [1] * 4
+                for output in "stitch-1.whole", "last_stitch.patch":
+                    assert blobs.audit(cached(home, record, output), deep=True) == [1] * 4
                 cluster.kill("worker-0")
                 cluster.wipe("worker-0")
                 cluster.start("worker-0")
                 eventually(lambda: min(blobs.audit(cache.outputs(blobs, record.cache), deep=False)) >= 2)  # noqa: B023
     with closing(cluster.home.blobs()) as blobs:
-        eventually(lambda: [record.owns(each) for each in blobs.spaces() if "-spare" in each] == [True])
+        eventually(lambda: [record.owns(each) for each in blobs.spaces() if "-spare" in each] == [True] * 2)
     assert command("verify", "--home", home).exit_code == 0
 
 

@@ -63,13 +63,14 @@ def left_for(task: Task, output: str) -> Any:
     return find(task.blobs, task.spec.cache.index, output, task.index)
 
 
-def spare_for(task: Task, output: str) -> BlobRef | None:
-    """Like `left_for`, for an output that the last run may not have had. Its one copy may be gone."""
+def spares_for(task: Task, *outputs: str) -> list[BlobRef]:
+    """Like `left_for`, but there are none unless the last run had them all. Their one copy may be gone."""
     assert task.spec.cache is not None
     with suppress(BlobMissedError):
-        if task.index < len(contents(task.blobs, task.spec.cache.index).get(output, ())):
-            return find(task.blobs, task.spec.cache.index, output, task.index)
-    return None
+        sections = contents(task.blobs, task.spec.cache.index)
+        if all(task.index < len(sections.get(output, ())) for output in outputs):
+            return _read(task.blobs, task.spec.cache.index, [sections[each][task.index] for each in outputs])
+    return []
 
 
 def left_by_all(task: Task, output: str) -> list[BlobRef]:

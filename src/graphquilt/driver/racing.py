@@ -15,7 +15,7 @@ from graphquilt.driver.requests import TaskSuccess
 from graphquilt.driver.speeds import Timing
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry
-from graphquilt.storage.formats import STASHED
+from graphquilt.storage.formats import SPARE, STASHED
 from graphquilt.storage.kinds import copies_wanted
 
 RACE_RATIO: Final = 2.0
@@ -173,7 +173,7 @@ class Racer:
     def _bytes_to_move(self, assignment: Assignment) -> tuple[int, int]:
         """How many more it would fetch and send on its second holder than at home, and on any other."""
         written = self._written.get(assignment.task.step, 0)
-        stashed = sum(ref.size for ref in assignment.inputs if ref.space.endswith(STASHED))
+        stashed = sum(ref.size for ref in assignment.inputs if ref.space.endswith((STASHED, SPARE)))
         return written + stashed, written + sum(ref.size for ref in assignment.inputs)
 
     def _race_stragglers(self, idle: dict[str, None], now: float, travelling: Mapping[str, float]) -> None:

@@ -12,7 +12,7 @@ from graphquilt.pipeline.plan.training import embed
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
 
-CODE_VERSION = "133"
+CODE_VERSION = "134"
 """Raise this whenever the bytes of any task change, since a run cannot be resumed across versions."""
 
 

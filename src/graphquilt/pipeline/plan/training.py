@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from graphquilt.dataflow import Lookup, Shuffle, total
+from graphquilt.dataflow import Lookup, Shuffle, every, total
 from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.method import tuning
 from graphquilt.pipeline.common import CoarseVectors, Embedding
@@ -10,7 +10,7 @@ from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.publish.members import LastNight
 from graphquilt.pipeline.train import continued
-from graphquilt.pipeline.train.alone import train
+from graphquilt.pipeline.train.alone import Trained, train
 from graphquilt.pipeline.train.halo import ask_owners, hand_out, take_in
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.proposals import Proposals
@@ -43,7 +43,7 @@ def embed(spec: RunSpec, graph: Partitioned, latest: Shuffle[LatestEdges] | None
 
     # Stitch: go on training, now against the neighbours in other partitions too.
     if spec.continues and graph.last_night:
-        finished, proposals = _stitch_changes(spec, graph, trained.vectors, graph.last_night, latest)
+        finished, proposals = _stitch_changes(spec, graph, trained, graph.last_night, latest)
     else:
         finished, proposals = _stitch_all(spec, graph, trained.vectors, latest)
     return Embedded(
@@ -74,22 +74,24 @@ def _stitch_all(
 def _stitch_changes(
     spec: RunSpec,
     graph: Partitioned,
-    saved: Lookup[CoarseVectors],
+    trained: Trained,
     last_night: LastNight,
     latest: Shuffle[LatestEdges] | None,
 ) -> tuple[Finished, Proposals]:
     """Each row of the halo is gathered once. After that, only the rows that have moved are sent."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
-    asked = ask_owners(neighbours)
+    asked, saved = ask_owners(neighbours), trained.vectors
     handed = take_in(hand_out(vectors=saved, asked=asked)) if spec.settings.low_memory else None
     flags, news = packed.whereabouts, graph.neighbours.news
     given = packed.graph, packed.sample, last_night.memory, saved, handed, neighbours, night, flags, news
-    done = continued.stitch(1, *given, None, None, None, None, asked, last_night.steady)
+    last, facts = (graph.neighbours.last, every(trained.facts)) if spec.keeps_halo else (None, ())
+    done = continued.stitch(1, *given, None, None, None, None, None, asked, last, facts)
+    whole = done.whole if spec.keeps_halo else None
     for turn in range(2, tuning.CONTINUED_STITCHES):
         so_far = done.progress, done.halo, done.moved, total(done.proposals)
-        done = continued.stitch(turn, *given, *so_far, asked, last_night.steady)
-    proposals, last = total(done.proposals), graph.neighbours.last if spec.keeps_halo else None
+        done = continued.stitch(turn, *given, *so_far, whole, asked, None, ())
+    proposals = total(done.proposals)
     own_latest = graph.aside.own_latest if spec.keeps_cut else None
     return continued.last_stitch(
-        *given, done.progress, done.halo, done.moved, proposals, last, latest, own_latest
+        *given, done.progress, done.halo, done.moved, proposals, whole, latest, own_latest
     ), proposals

@@ -9,6 +9,7 @@ hand it back. So they are trained anew in the second round, and it then starts a
 for its sake alone, and would let a group of them wander, so afterwards they go back to where they were.
 """
 
+from collections.abc import Sequence
 from typing import Annotated, Self
 
 import numpy as np
@@ -23,12 +24,13 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method import echoes, stitching, strain, temperature, training, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, Objective
-from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, Steady, with_own
+from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, with_own
+from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours, News
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.returning import Whereabouts
-from graphquilt.pipeline.train.halo import Halo, KeptHalo, Outside, send
+from graphquilt.pipeline.train.halo import Halo, Outside, WholeHalo, send
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.memory import Memory, have_left
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature, agreed_trust
@@ -56,6 +58,7 @@ class Progress(Columns):
 class Stitched(Outputs):
     progress: Progress
     halo: Outside
+    whole: Cached[BlobRef | None]
     moved: Shuffle[Outside]
     proposals: Proposals
 
@@ -220,17 +223,20 @@ def stitch(
     earlier: Outside | None,
     moved: Shuffle[Outside] | None,
     proposals: Proposals | None,
+    whole: BlobRef | None,
     asked: Shuffle[Rows],
-    steady: Steady,
+    last: LastNumbers | None,
+    trained: Sequence[PartitionFacts],
 ) -> Stitched | Refused:
     """Do an early round, and send the rows that have left what they showed."""
+    fetched = WholeHalo.fetch(task, graph, neighbours, saved, last, trained) if last else None
+    spare = leave_spare(task, fetched) if fetched else None
+    handed = handed or fetched or WholeHalo.at_hand(task, whole)
     halo = Halo(fixed_point.empty_table(len(graph.handles)), neighbours, saved, handed)
-    is_belied = np.zeros(graph.arcs.nodes, np.bool_)
     if progress and earlier and moved:
         halo.receive(moved, earlier)
     else:
         progress = Progress.of(memory, saved.part(task.index).read())
-        is_belied[progress.rows] = steady.are_steady[progress.rows]  # Kept halos have last night's rows.
     this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags, outside)
     codes = early_round(task, turn, graph, this.model, this.train, judged=this.trained)
     if isinstance(codes, Refused):
@@ -244,13 +250,15 @@ def stitch(
     return Stitched(
         progress=Progress(rows, this.awake[rows], vectors.view(np.uint8), shown[rows]),
         halo=halo.so_far(),
-        moved=send(asked, is_sent | is_belied, shown),
+        whole=spare,
+        moved=send(asked, is_sent, shown),
         proposals=Proposals.of(this.model, this.objective),
     )
 
 
 class Ended(Finished):
-    halo: Cached[BlobRef | None]
+    patch: Cached[BlobRef | None]
+    """The rows that make the whole halo what its owners now show."""
 
 
 @step("stitch", per="partition", threaded=True, checkpoint=True)
@@ -269,16 +277,15 @@ def last_stitch(
     earlier: Outside,
     moved: Shuffle[Outside],
     proposals: Proposals,
-    last: LastNumbers | None,
+    whole: BlobRef | None,
     latest: Shuffle[LatestEdges] | None,
     own_latest: LatestEdges | None,
 ) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
+    handed = handed or WholeHalo.at_hand(task, whole)
     halo = Halo(fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed)
     halo.receive(moved, earlier)
-    if last and (of_last_night := KeptHalo.read(task)):
-        halo.recall(of_last_night, last)
-        del of_last_night
+    patch = leave_spare(task, halo.so_far()) if whole else None
     turn = tuning.CONTINUED_STITCHES
     this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags, outside)
     embedding = last_round(task, turn, graph, this.model, this.train, this.objective.trust)
@@ -288,5 +295,4 @@ def last_stitch(
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
     leanings = OwnLeanings.in_round(task, with_own(latest, own_latest), graph, neighbours, this.model.table)
-    kept = leave_spare(task, halo.to_keep(graph)) if last else None
-    return Ended(embedding, Memory.write(task, this.model, _shown(memory, progress), poses), leanings, kept)
+    return Ended(embedding, Memory.write(task, this.model, _shown(memory, progress), poses), leanings, patch)

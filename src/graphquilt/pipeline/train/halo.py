@@ -3,11 +3,14 @@
 Each partition writes its vectors as a table, and the others gather the rows that they need. These gathers are
 most of a run's traffic, so they fetch four bits a number. A fresh night gathers all of them in each round.
 
-A continued night gathers each row once, when it is first needed, and is sent those that move. It ends with a
-copy of the rows that its neighbours last showed, which it may keep on its own disk. That decides no bit, and
-spares the next night all but its new neighbours, and those whose saved rows are others.
+A continued night gathers each row once, when it is first needed, and is sent those that move.
+
+To ask every store is dear, even for few rows. So a partition that has a disk of its own fetches its whole
+halo in the first round, and keeps it there. That decides no bit. With the rows that have moved, it spares the
+next night all but its new neighbours, and those whose saved rows are others.
 """
 
+from collections.abc import Sequence
 from typing import Self
 
 import numpy as np
@@ -20,7 +23,10 @@ from graphquilt.kernels.grouping import renumber, take
 from graphquilt.method import handles
 from graphquilt.method.model import Model
 from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
+from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours
+from graphquilt.settings import DIMENSION
+from graphquilt.storage.blobs import BlobRef
 
 
 @step("pack", per="partition")
@@ -73,13 +79,51 @@ def send(asked: Shuffle[Rows], is_sent: Mask, shown: U8) -> Shuffle[Outside]:
     return Shuffle(Outside(shown.take(asked.rows.rows[at], axis=0), places.astype(np.int32)), bounds)
 
 
-class KeptHalo(CoarseVectors):
+class WholeHalo(CoarseVectors):
+    """The saved row of each of the `Neighbours`. It does not show which of them had to be gathered."""
+
     numbers: I64
 
     @classmethod
-    def read(cls, task: Task) -> Self | None:
-        ref = cache.spare_for(task, "last_stitch.halo")
+    def at_hand(cls, task: Task, ref: BlobRef | None) -> Self | None:
+        """If it is gone, the rows are gathered as they are needed."""
         return unstash_columns(task, cls, ref) if ref else None
+
+    @classmethod
+    def fetch(
+        cls,
+        task: Task,
+        graph: Graph,
+        neighbours: Neighbours,
+        saved: Lookup[CoarseVectors],
+        last: LastNumbers,
+        trained: Sequence[PartitionFacts],
+    ) -> Self:
+        """Gather only the rows that last night's halo lacks."""
+        codes, is_lacking = _recall(task, last)
+        # A partition that was retrained has saved other rows for its steady nodes too.
+        is_retrained = np.array([len(each.errors) > 1 for each in trained])
+        is_lacking |= is_retrained.repeat(np.diff(neighbours.bounds))
+        places = np.flatnonzero(is_lacking).astype(np.int32)
+        codes[places] = _gather(saved, neighbours, places)
+        return cls(codes, handles.numbers(graph.handles[neighbours.rows_here]))
+
+
+def _recall(task: Task, last: LastNumbers) -> tuple[U8, Mask]:
+    """A row for each neighbour, as last night ended, and which of them are not set."""
+    refs = cache.spares_for(task, "stitch-1.whole", "last_stitch.patch")
+    patch = unstash_columns(task, Outside, refs[1]) if refs else None
+    kept = unstash_columns(task, WholeHalo, refs[0]) if patch else None
+    if not (patch and kept and len(kept.numbers)):
+        return np.empty((len(last.numbers), DIMENSION // 2), np.uint8), np.ones(len(last.numbers), np.bool_)
+    kept.codes[patch.places] = patch.codes
+    _, rows = renumber(kept.numbers, last.numbers)
+    return kept.codes.take(rows, axis=0, mode="clip"), rows >= len(kept.numbers)
+
+
+def _gather(saved: Lookup[CoarseVectors], neighbours: Neighbours, places: I32) -> U8:
+    bounds = places.searchsorted(neighbours.bounds)
+    return saved.gather_grouped(bounds, take(neighbours.rows_there, places)).codes
 
 
 class Halo:
@@ -99,11 +143,6 @@ class Halo:
         left = np.flatnonzero(self._is_lacking[earlier.places])
         self._set(earlier.codes.take(left, axis=0), earlier.places[left])
 
-    def recall(self, kept: KeptHalo, last: LastNumbers) -> None:
-        _, rows = renumber(kept.numbers, last.numbers)
-        places = np.flatnonzero(self._is_lacking & (rows < len(kept.numbers))).astype(np.int32)
-        self._set(kept.codes.take(rows[places], axis=0), places)
-
     def gather(self, *rows: I32) -> bool:
         """Those that are still lacking of these rows of the table, or of all. Returns whether any was."""
         neighbours, is_wanted = self._neighbours, np.full(len(self.table), not rows)
@@ -113,20 +152,11 @@ class Halo:
         if self._handed and len(places):
             self._set(self._handed.codes.take(places, axis=0), places)
         elif len(places):
-            bounds = places.searchsorted(neighbours.bounds)
-            self._set(self._saved.gather_grouped(bounds, take(neighbours.rows_there, places)).codes, places)
+            self._set(_gather(self._saved, neighbours, places), places)
         return len(places) > 0
 
     def so_far(self) -> Outside:
         return Outside.concatenated(self._pieces)
-
-    def to_keep(self, graph: Graph) -> KeptHalo:
-        """In the neighbours' order, so that it does not show which rows could be recalled."""
-        assert not self._is_lacking.any()
-        codes = np.empty((len(self._is_lacking), self._pieces[0].codes.shape[1]), np.uint8)
-        for piece in self._pieces:
-            codes[piece.places] = piece.codes
-        return KeptHalo(codes, handles.numbers(graph.handles[self._neighbours.rows_here]))
 
     def _set(self, codes: U8, places: I32) -> None:
         fixed_point.set_from_coarse(self.table, take(self._neighbours.rows_here, places), codes)

@@ -25,7 +25,7 @@ from graphquilt.storage.blobs.notice import Notice
 from graphquilt.storage.blobs.parts import PartReader
 from graphquilt.storage.catalog.ownership import OF_A_HOME, Stamp
 from graphquilt.storage.durable import make_folder, sync_folder
-from graphquilt.storage.formats import CHECKPOINT, BlobRef, Sealed, hash_of, is_for_readers, is_scratch
+from graphquilt.storage.formats import CHECKPOINT, SPARE, BlobRef, Sealed, hash_of, is_for_readers, is_scratch
 from graphquilt.storage.volume import Volume
 
 SPACE: Final = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}")
@@ -158,9 +158,9 @@ class Disk:
 
         Scratch is not synced. Much of it is deleted before the kernel has written it out, and a file that a
         power cut has torn fails its checksums, as a corrupt one does. But a store syncs a checkpoint.
-        A copy that never `counts` is written like scratch.
+        A spare, and a copy that never `counts`, are written like scratch.
         """
-        durable = counts and not is_scratch(space)
+        durable = counts and not (is_scratch(space) or space.endswith(SPARE))
         is_synced = durable or (space.endswith(CHECKPOINT) and self.name != OF_A_HOME)
         if not durable and self.notice.is_given():
             raise OSError(errno.ESHUTDOWN, "this worker is leaving")
