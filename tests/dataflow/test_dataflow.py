@@ -14,6 +14,7 @@ from graphquilt.dataflow import (
     Kept,
     Lookup,
     Outputs,
+    Parcel,
     Shuffle,
     Task,
     build,
@@ -261,6 +262,32 @@ def test_only_what_no_other_task_reads_is_stashed_and_a_lost_chain_is_made_again
     assert seen == [([], 3, 0), ([1010], 3, 1), ([1020, 1021], 3, 2)]
     assert [ref.affinity for ref in set(stashed)].count(2) == 3
     assert (calls.count("several"), calls.count("summed")) == ((9, 6) if is_lost else (3, 3))
+
+
+def test_the_shuffles_of_a_parcel_share_a_blob_and_keep_their_own_bounds(tmp_path):
+    class Both(Parcel):
+        first: Shuffle[Numbers]
+        second: Shuffle[Numbers]
+
+    @step("index", per="shard")
+    def tell(task: Task) -> Both:
+        rows = Numbers(np.arange(3) + 10 * task.index)
+        return Both(Shuffle(rows, np.array([0, 1, 3])), Shuffle(rows, np.array([0, 3, 3])))
+
+    @step("index", per="partition")
+    def look(task: Task, both: Both) -> Size:
+        assert [len(each.blobs) for each in task.every["tell"]] == [1, 1, 1]
+        seen.extend((each.rows.values.tolist(), each.bounds.tolist()) for each in (both.first, both.second))
+        return Size(rows=0)
+
+    seen = []
+    run(tmp_path, look(tell()))
+    assert seen == [
+        ([0, 10, 20], [0, 1, 2, 3]),
+        ([0, 1, 2, 10, 11, 12, 20, 21, 22], [0, 3, 6, 9]),
+        ([1, 2, 11, 12, 21, 22], [0, 2, 4, 6]),
+        ([], [0, 0, 0, 0]),
+    ]
 
 
 def test_all_the_shuffles_of_a_task_come_in_one_read(tmp_path, monkeypatch):

@@ -6,7 +6,7 @@ from graphquilt.dataflow.transport import read_shuffle
 from graphquilt.kernels.bitpack import Unpacker
 from graphquilt.method import handles
 from graphquilt.pipeline.index.holdout import fits
-from graphquilt.pipeline.publish.edges import Ties
+from graphquilt.pipeline.publish.ties import Ties
 from support.inprocess import Run
 
 
@@ -55,7 +55,7 @@ def trained_pairs(done: Run):
 def loose_nodes(done: Run):
     name = names(done)
     sent = [result.blobs["ties"] for result in done.results.get("set_aside") or done.results["pack"]]
-    ties = (read_shuffle(done.blobs, Ties, sent, owner).rows for owner in range(sent[0].count))
+    ties = (read_shuffle(done.blobs, Ties, sent, shard).rows for shard in range(sent[0].count))
     return {name[number] for some in ties for number in handles.numbers(some.tails).tolist()}
 
 

@@ -74,7 +74,7 @@ def test_most_rows_are_not_gathered_again_unless_they_are_lost_or_damaged(third,
     calm = reread(third)
     assert calm.summary["digest"] == third.summary["digest"]
     assert 0 < rows_gathered(third) < rows_gathered(calm) / 2
-    halos = sum(len(third.output("find_neighbours", each, "every").rows_here) for each in range(PARTITIONS))
+    halos = sum(len(third.output("meet", each, "every").rows_here) for each in range(PARTITIONS))
     with spoiled(third, [find(third.blobs, third.spec.cache.index, output, at) for at in range(PARTITIONS)]):
         assert rows_gathered(third) == halos
 

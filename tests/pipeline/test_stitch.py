@@ -66,7 +66,7 @@ def test_a_continued_night_gathers_every_neighbour_once_and_then_sends_only_rows
             continued.perform(step, 0)
         return sum(len(call.args[2]) for call in fetch.call_args_list)
 
-    halo = len(continued.output("find_neighbours", 0, "every").rows_here)
+    halo = len(continued.output("meet", 0, "every").rows_here)
     own = continued.output("last_stitch", 0, "memory").count
     assert rows_gathered("stitch-2") == 0
     assert halo / 2 < rows_gathered("stitch-1") - own + rows_gathered("last_stitch") <= halo
@@ -81,7 +81,7 @@ def test_every_halo_ends_as_a_copy_of_the_rows_that_are_published_as_shown(conti
         for each in continued.results["last_stitch"]
     ]
     for each in range(8):
-        neighbours = continued.output("find_neighbours", each, "every")
+        neighbours = continued.output("meet", each, "every")
         with mock.patch.object(Halo, "receive", autospec=True, side_effect=Halo.receive) as receive:
             continued.perform("last_stitch", each)
         halo = receive.call_args.args[0].so_far()

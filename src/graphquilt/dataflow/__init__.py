@@ -17,6 +17,7 @@ What a step returns decides how it travels:
 
     Columns      named arrays, bit-packed in one blob
     Shuffle[T]   columns with a part for each task of the reading step
+    Parcel       several shuffles for the same readers, in one blob
     Lookup[T]    columns from which any task can gather single rows
     Frozen       a small document, as JSON in one blob
     Facts        a few numbers, which travel with the task's result and need no blob
@@ -38,7 +39,7 @@ if TYPE_CHECKING:
     from graphquilt.dataflow.outputs import Cached, Kept, Outputs, Refused
     from graphquilt.dataflow.planning import build, every, joined, own, step, total
     from graphquilt.dataflow.tasks import Facts, Replan, Task
-    from graphquilt.dataflow.transport import Lookup, Shuffle
+    from graphquilt.dataflow.transport import Lookup, Parcel, Shuffle
 
 __all__ = [
     "Cached",
@@ -46,6 +47,7 @@ __all__ = [
     "Kept",
     "Lookup",
     "Outputs",
+    "Parcel",
     "Refused",
     "Replan",
     "Shuffle",

@@ -16,7 +16,7 @@ from typing import (
 
 from graphquilt.dataflow import transport
 from graphquilt.dataflow.tasks import Facts, Replan, Result, Task
-from graphquilt.dataflow.transport import Lookup, Runs, Shuffle
+from graphquilt.dataflow.transport import Lookup, Parcel, Runs, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
@@ -127,7 +127,7 @@ def _write(task: Task, value: object, *, is_stashed: bool) -> BlobRef:
             return value
         case Lookup(parts=[part]):
             return part
-        case Shuffle():
+        case Shuffle() | Parcel():
             return transport.write_shuffle(task, value)
         case Columns() if is_stashed:
             return transport.stash_columns(task, value)
@@ -140,13 +140,12 @@ def _write(task: Task, value: object, *, is_stashed: bool) -> BlobRef:
 
 def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
     """One value, made of this output of all the results. Only columns can be made of more than one."""
-    if not is_a(field.kind, Columns, Shuffle, Lookup):
+    if not is_a(field.kind, Columns, Shuffle, Parcel, Lookup):
         [value] = load_each(task, field, results)
         return value
     refs = [result.blobs[field.name] for result in results]
-    if is_a(field.kind, Shuffle):
-        [kind] = get_args(field.kind)
-        return Shuffle.deferred(lambda: transport.read_shuffle(task.blobs, kind, refs, task.index))
+    if is_a(field.kind, Shuffle, Parcel):
+        return transport.Inbox(task).expect(field.kind, refs)
     if is_a(field.kind, Lookup):
         return Lookup(task.blobs, refs, get_args(field.kind)[0])
     return field.kind.deferred(lambda: transport.read_columns(task.blobs, field.kind, refs))

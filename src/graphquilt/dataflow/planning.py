@@ -32,7 +32,7 @@ from typing import (
 from graphquilt.dataflow import outputs, transport
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
-from graphquilt.dataflow.transport import Lookup, Runs, Shuffle
+from graphquilt.dataflow.transport import Lookup, Parcel, Runs, Shuffle
 from graphquilt.kernels.columns import Columns
 from graphquilt.settings import Frozen
 from graphquilt.storage.formats import SCRATCH, STASHED, step_space
@@ -73,10 +73,8 @@ class Placeholder:
         if self.reading == "own":
             return outputs.load(task, self.field, [task.own[self.call.name]])
         results = task.every[self.call.name]
-        if is_a(self.field.kind, Shuffle):
-            return inbox.expect(
-                get_args(self.field.kind)[0], [each.blobs[self.field.name] for each in results]
-            )
+        if is_a(self.field.kind, Shuffle, Parcel):
+            return inbox.expect(self.field.kind, [each.blobs[self.field.name] for each in results])
         if task.broadcast and not is_a(self.field.kind, Lookup):
             task = replace(task, blobs=task.broadcast)
         if self.reading == "joined":
@@ -185,7 +183,7 @@ class StepFunction(Generic[P, R]):
                 )
         placeholders = []
         for each in self.fields:
-            is_shared = self.per == "run" or is_a(each.kind, Shuffle, Lookup)
+            is_shared = self.per == "run" or is_a(each.kind, Shuffle, Parcel, Lookup)
             placeholders.append(Placeholder(call, each, "joined" if is_shared else "own"))
         return cast(R, self.result(*placeholders) if is_a(self.result, Outputs) else placeholders[0])
 

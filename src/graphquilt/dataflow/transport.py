@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice, pairwise
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, dataclass_transform, get_args, get_origin, get_type_hints
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,6 +44,14 @@ class Shuffle(Deferrable, Generic[T]):
         places, bounds = spread(receivers, count)
         columns = (scatter(getattr(rows, column.name), places) for column in schema(type(rows)))
         return Shuffle(type(rows)(*columns), bounds)
+
+
+@dataclass_transform(frozen_default=True)
+class Parcel(Deferrable):
+    """A record of shuffles that have the same receivers. They share a blob, and a section for each."""
+
+    def __init_subclass__(cls) -> None:
+        dataclass(frozen=True, eq=False)(cls)
 
 
 @dataclass(frozen=True)
@@ -171,21 +179,24 @@ class Runs(Generic[T]):
         return self._kind(*(lengths, *self._packed.runs(dtypes, self._bounds[edges])))
 
 
-def write_shuffle(task: Task, shuffle: Shuffle[Any]) -> BlobRef:
-    return task.blobs.put_sections(task.space, pack_sections(shuffle), task.index)
+def write_shuffle(task: Task, sent: Shuffle[Any] | Parcel) -> BlobRef:
+    shuffles = vars(sent).values() if isinstance(sent, Parcel) else [sent]
+    return task.blobs.put_sections(task.space, pack_sections(*shuffles), task.index)
 
 
-def pack_sections(shuffle: Shuffle[Any]) -> list[I64]:
+def pack_sections(*shuffles: Shuffle[Any]) -> list[I64]:
     """One section for each receiver."""
-    columns = []
+    return bitpack.pack([column for each in shuffles for column in _in_groups(each)])
+
+
+def _in_groups(shuffle: Shuffle[Any]) -> Iterator[tuple[NDArray[Any], I64]]:
     for column, array in _checked(shuffle.rows):
         bounds = shuffle.bounds
         if column.ragged_by:
             bounds = bounds_of(getattr(shuffle.rows, column.ragged_by))[bounds]
         if bounds[-1] != len(array):
             raise ValueError(f"column {column.name} has {len(array)} rows, and its bounds say {bounds[-1]}")
-        columns.append((_as_integers(column, array), bounds * column.width))
-    return bitpack.pack(columns)
+        yield _as_integers(column, array), bounds * column.width
 
 
 class Inbox:
@@ -196,10 +207,11 @@ class Inbox:
         self._expected: list[Sequence[BlobRef]] = []
         self._arrived: dict[int, list[memoryview]] = {}
 
-    def expect(self, kind: type[T], refs: Sequence[BlobRef]) -> Shuffle[T]:
+    def expect(self, kind: Any, refs: Sequence[BlobRef]) -> Any:
+        """`kind` is a `Shuffle[T]`, or a kind of `Parcel`."""
         self._expected.append(refs)
         at = len(self._expected) - 1
-        return Shuffle.deferred(lambda: unpack_sections(kind, self._take(at)))
+        return (get_origin(kind) or kind).deferred(lambda: _open(kind, bitpack.Unpacker(self._take(at))))
 
     def _take(self, at: int) -> list[memoryview]:
         if at not in self._arrived:
@@ -219,6 +231,16 @@ def read_shuffle(blobs: Blobs, kind: type[T], refs: Sequence[BlobRef], receiver:
 def unpack_sections(kind: type[T], sections: Sequence[memoryview]) -> Shuffle[T]:
     packed = bitpack.Unpacker(sections)
     del sections  # The unpacker has a copy.
+    return _next_shuffle(kind, packed)
+
+
+def _open(kind: Any, packed: bitpack.Unpacker) -> Any:
+    if get_origin(kind) is Shuffle:
+        return _next_shuffle(get_args(kind)[0], packed)
+    return kind(*(_open(each, packed) for each in get_type_hints(kind).values()))
+
+
+def _next_shuffle(kind: type[T], packed: bitpack.Unpacker) -> Shuffle[T]:
     columns = schema(kind)
     bounds = bounds_of(packed.counts() // columns[0].width)
     return Shuffle(kind.drawn_from(_next_column(packed, column) for column in columns), bounds)

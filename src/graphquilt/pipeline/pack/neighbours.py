@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, Columns, Mask
-from graphquilt.kernels.grouping import group, inverse
+from graphquilt.dataflow import Outputs, Shuffle, Task
+from graphquilt.kernels.columns import I32, I64, Columns, Mask, Ragged
+from graphquilt.kernels.grouping import group, inverse, runs_of, take
 from graphquilt.pipeline.common import Addresses, Rows
 from graphquilt.pipeline.layout import layout
 
@@ -15,6 +15,20 @@ class Neighbours(Columns):
     bounds: I64
     rows_there: I32
     rows_here: I32
+
+
+class Asked(Columns):
+    """The partition's rows that others have as neighbours, grouped by asker and in each asker's order."""
+
+    bounds: I64
+    rows: I32
+
+
+class Askers(Columns):
+    """The partitions that have each of some nodes as a neighbour."""
+
+    lengths: I64
+    partitions: Ragged[I32]
 
 
 class LastNumbers(Columns):
@@ -41,11 +55,12 @@ class Found(Outputs):
     last: LastNumbers
     news: News
     """In the order of their rows here."""
+    asked: Asked
+    """It is empty unless rows are to be sent, or handed out."""
 
 
-@step("pack", per="partition", stashed=True)
-def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Answers]) -> Found:
-    """Group the partition's outside neighbours by owner.
+def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Answers], askers: Askers) -> Found:
+    """Group the partition's outside neighbours by owner, and its own nodes by who has them as neighbours.
 
     Both the answers and an owner's rows are in order of shard and rank, so each owner's table is later read
     from front to back.
@@ -57,4 +72,6 @@ def find_neighbours(task: Task, enquired: Rows, answers: Shuffle[Answers]) -> Fo
     last = outside.last_ranks[: len(shards)] * np.int64(len(answers.bounds) - 1) + shards
     news = News(outside.changed, outside.forgetting, outside.lengths)
     by_row = inverse(enquired.rows - (enquired.rows.min() if len(order) else 0))
-    return Found(every, LastNumbers(last[order[: len(last)]]), news.take(by_row))
+    by_asker, bounds = group(askers.partitions, layout(task.spec).partitions)
+    asked = Asked(bounds, take(runs_of(askers.lengths), by_asker))
+    return Found(every, LastNumbers(last[order[: len(last)]]), news.take(by_row), asked)

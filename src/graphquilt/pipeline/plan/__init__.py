@@ -7,7 +7,7 @@ from graphquilt.dataflow import build
 from graphquilt.dataflow.tasks import RunSpec, Step
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.plan.graph import partition
-from graphquilt.pipeline.plan.publishing import conclude, examine, prepare_exams
+from graphquilt.pipeline.plan.publishing import conclude, examine
 from graphquilt.pipeline.plan.training import embed
 
 __all__ = ["CODE_VERSION", "layout", "plan"]
@@ -23,10 +23,9 @@ def plan(spec: RunSpec) -> list[Step]:
         return plan_table(spec)
 
     graph = partition(spec)  # Number the nodes, and give each to one partition, with its arcs.
-    exams = prepare_exams(spec, graph)  # Choose the held-out edges.
-    latest = exams.aside.latest if spec.snapshot.has_times else None
+    latest = graph.aside.latest if spec.snapshot.has_times else None
     embedded = embed(spec, graph, latest)  # Train each partition alone, rotate it onto the frame, and stitch.
-    examined = examine(spec, graph, exams, embedded)  # Fit the bias, and measure recall.
+    examined = examine(spec, graph, embedded)  # Fit the bias, and measure recall.
     manifest = conclude(spec, graph, embedded, examined)  # Write the vectors, judge them, and name it all.
 
     splits, parts = (spec.cache.new_splits, spec.cache.parts) if spec.cache else (spec.snapshot.splits, 0)

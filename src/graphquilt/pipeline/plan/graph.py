@@ -28,9 +28,10 @@ from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
 from graphquilt.pipeline.index.stamps import Checked, check_stamps
-from graphquilt.pipeline.pack.neighbours import Found, find_neighbours
+from graphquilt.pipeline.meeting import Met, meet
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
 from graphquilt.pipeline.publish.edges import SetAside, set_aside_by_shard
+from graphquilt.pipeline.publish.exams import Chosen, set_exams
 from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
 
 
@@ -45,7 +46,8 @@ class Partitioned(NamedTuple):
     recalled: Recalled
     aside: SetAside
     packed: Packed
-    neighbours: Found
+    chosen: Chosen
+    neighbours: Met
     introduced: Introduced
     last_night: LastNight | None
 
@@ -82,10 +84,13 @@ def partition(spec: RunSpec) -> Partitioned:
         aside = set_aside_by_shard(nodes=held.nodes, raw=held.arcs, owners=assigned.owners, labels=labels)
     last_night = read_last_night.stashing(on_workers)(packed.whereabouts) if spec.previous else None
     steady = last_night.told if last_night and spec.keeps_halo else None
-    introduced = introduce(
-        packed.enquiries, numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks, steady
+    chosen = set_exams(found=joined(aside.tests), labels=labels)
+    about = numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks
+    introduced = introduce(packed.enquiries, *about, steady, aside.ties)
+    own_dated = aside.own_dated if spec.keeps_cut else None
+    neighbours = meet(
+        packed.enquired, introduced.told, aside.for_exams, own_dated, chosen.edges, chosen.held_out, labels
     )
-    neighbours = find_neighbours(packed.enquired, introduced.answers)
     return Partitioned(
         listed,
         numbered,
@@ -95,6 +100,7 @@ def partition(spec: RunSpec) -> Partitioned:
         recalled,
         aside,
         packed,
+        chosen,
         neighbours,
         introduced,
         last_night,

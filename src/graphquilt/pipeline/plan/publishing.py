@@ -8,9 +8,9 @@ from graphquilt.method.bias import Ranking
 from graphquilt.pipeline.facts import Holdout
 from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.plan.training import Embedded
-from graphquilt.pipeline.publish.contests import Described, describe_ends
+from graphquilt.pipeline.publish.contests import Described
 from graphquilt.pipeline.publish.edges import SetAside
-from graphquilt.pipeline.publish.exams import Chosen, pose_questions, set_exams
+from graphquilt.pipeline.publish.exams import pose_questions
 from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import inspect
 from graphquilt.pipeline.publish.judges import choose_judges
@@ -22,32 +22,6 @@ from graphquilt.pipeline.publish.unsold import hear_judges
 from graphquilt.pipeline.publish.vectors import publish, write_directory
 
 
-class Prepared(NamedTuple):
-    aside: SetAside
-    chosen: Chosen
-    described: Described
-
-
-def prepare_exams(spec: RunSpec, graph: Partitioned) -> Prepared:
-    """This needs no trained vector, and so runs before the training."""
-    labels, aside, members = graph.listed.labels, graph.aside, graph.introduced.members
-    has_times = spec.snapshot.has_times
-    chosen = set_exams(found=joined(aside.tests), labels=labels)
-    described = describe_ends(
-        edges=chosen.edges,
-        members=members,
-        keys=graph.introduced.keys,
-        held_out=chosen.held_out,
-        dated=aside.dated if has_times else None,
-        own_dated=aside.own_dated if spec.keeps_cut else None,
-        known=aside.known,
-        ties=aside.ties,
-        addresses=graph.introduced.addresses,
-        labels=labels,
-    )
-    return Prepared(aside, chosen, described)
-
-
 class Examined(NamedTuple):
     aside: SetAside
     described: Described
@@ -56,13 +30,13 @@ class Examined(NamedTuple):
     holdout: Holdout
 
 
-def examine(spec: RunSpec, graph: Partitioned, exams: Prepared, embedded: Embedded) -> Examined:
+def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
     """Fit the bias on some of the held-out edges, and measure the recall of the others."""
     labels, night = graph.listed.labels, graph.listed.night
     addresses = graph.introduced.addresses
     finished, proposals = embedded.finished, embedded.proposals
 
-    aside, chosen, described = exams
+    aside, chosen, described = graph.aside, graph.chosen, graph.neighbours
 
     posed = pose_questions(
         edges=chosen.edges,

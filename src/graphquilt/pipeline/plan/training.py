@@ -11,7 +11,7 @@ from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.publish.members import LastNight
 from graphquilt.pipeline.train import continued
 from graphquilt.pipeline.train.alone import Trained, train
-from graphquilt.pipeline.train.halo import ask_owners, hand_out, take_in
+from graphquilt.pipeline.train.halo import hand_out, take_in
 from graphquilt.pipeline.train.leanings import LatestEdges, OwnLeanings
 from graphquilt.pipeline.train.proposals import Proposals
 from graphquilt.pipeline.train.stitch import Finished, last_stitch, stitch
@@ -56,7 +56,7 @@ def _stitch_all(
 ) -> tuple[Finished, Proposals]:
     """Each round trains every node, and gathers every neighbour."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
-    asked = ask_owners(neighbours)
+    asked = graph.neighbours.asked
 
     def handed() -> Shuffle[CoarseVectors] | None:
         return hand_out(vectors=vectors, asked=asked) if spec.settings.low_memory else None
@@ -80,7 +80,7 @@ def _stitch_changes(
 ) -> tuple[Finished, Proposals]:
     """Each row of the halo is gathered once. After that, only the rows that have moved are sent."""
     packed, night, neighbours = graph.packed, graph.listed.night, graph.neighbours.every
-    asked, saved = ask_owners(neighbours), trained.vectors
+    asked, saved = graph.neighbours.asked, trained.vectors
     handed = take_in(hand_out(vectors=saved, asked=asked)) if spec.settings.low_memory else None
     flags, news = packed.whereabouts, graph.neighbours.news
     given = packed.graph, packed.sample, last_night.memory, saved, handed, neighbours, night, flags, news

@@ -4,6 +4,7 @@ These need no trained vector, and so run before the training:
 
 members     tells each partition who its nodes are, and reads their vectors of last night
 edges       tells it how old their edges are, and finds the edges that the exams need
+ties        takes the arcs of the nodes that have only reserved edges to their owners
 contests    works out whom the test edges' targets compete with, and how popular each node is
 
 These follow the stitch:

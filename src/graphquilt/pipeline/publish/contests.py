@@ -11,19 +11,19 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Outputs, Task
 from graphquilt.kernels.columns import I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import distinct, paired, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles
 from graphquilt.method.degrees import Degrees
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE, ByHalfLife
-from graphquilt.pipeline.common import Addresses, with_own
+from graphquilt.pipeline.common import with_own
 from graphquilt.pipeline.index.holdout import TestEdges
 from graphquilt.pipeline.index.labels import MOST_TYPES, Labels
-from graphquilt.pipeline.publish.edges import DatedEdges, Known, Ties
+from graphquilt.pipeline.publish.edges import DatedEdges, ForExams, Known
 from graphquilt.pipeline.publish.folding import AddressedTies
-from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.members import Introductions, Members
 from graphquilt.pipeline.publish.spread import Spread
 
 
@@ -156,33 +156,24 @@ class Described(Outputs):
     """These four are passed on, so that no later step need ask every holder or shard."""
 
 
-@step("pack", per="partition", stashed=True)
 def describe_ends(
     task: Task,
     edges: TestEdges,
-    members: Shuffle[Members],
-    keys: Shuffle[Keys],
     held_out: TestEdges,
-    dated: Shuffle[DatedEdges] | None,
+    told: Introductions,
+    sent: ForExams,
     own_dated: DatedEdges | None,
-    known: Shuffle[Known],
-    ties: Shuffle[Ties],
-    addresses: Lookup[Addresses],
     labels: Labels,
 ) -> Described:
     """Describe the ends that this partition owns, and its nodes that the targets compete with."""
-    record = _Record(members.rows, held_out, with_own(dated, own_dated), labels.period.cutoff)
+    members = told.members.rows
+    dated = with_own(sent.dated, own_dated) if task.spec.snapshot.has_times else None
+    record = _Record(members, held_out, dated, labels.period.cutoff)
     found = Ends.empty(), Totals.empty(), Entrants.empty()
     if len(edges.sources):
-        found = _describe(task, edges, record, known.rows, labels)
-    return Described(
-        *found,
-        Spread.of(members.rows.types, members.rows.degrees),
-        record.popularity(),
-        AddressedTies.of(ties.rows, addresses),
-        members.rows,
-        keys.rows,
-    )
+        found = _describe(task, edges, record, sent.known.rows, labels)
+    spread, ties = Spread.of(members.types, members.degrees), AddressedTies.of(told.ties.rows, members)
+    return Described(*found, spread, record.popularity(), ties, members, told.keys.rows)
 
 
 def _describe(

@@ -6,8 +6,8 @@ from typing import TypeVar
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
-from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask, Weights
+from graphquilt.dataflow import Outputs, Parcel, Shuffle, Task, step
+from graphquilt.kernels.columns import I32, I64, U8, Columns, Mask
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import distinct, group, paired, take
 from graphquilt.method import handles, recency
@@ -19,6 +19,7 @@ from graphquilt.pipeline.index.weighing import final_weights, hidden_newest
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.publish.judges import Past
 from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.ties import SentTies
 from graphquilt.pipeline.train.leanings import LatestEdges
 
 T = TypeVar("T", bound=Columns)
@@ -45,26 +46,20 @@ class Known(Edges):
     """Which exam it is."""
 
 
-class Ties(Columns):
-    """The arcs of the loose nodes. Their ends are handles."""
-
-    tails: I64
-    heads: I64
-    weights: Weights
-    tickets: I64
-    head_is_loose: Mask
+class ForExams(Parcel):
+    known: Shuffle[Known]
+    dated: Shuffle[DatedEdges]
 
 
 class SetAside(Outputs):
     tests: TestEdges
     """The random sample, and the drawn sources' newest edges that no night has trained on."""
-    known: Shuffle[Known]
-    ties: Shuffle[Ties]
-    dated: Shuffle[DatedEdges]
+    ties: Shuffle[SentTies]
+    for_exams: ForExams
     latest: Shuffle[LatestEdges]
     own_dated: DatedEdges
     own_latest: LatestEdges
-    """If the holder is a partition, the two shuffles lack these."""
+    """If the holder is a partition, what it sends lacks these."""
     latest_before: LatestEdges
     """Those of the drawn sources, as of the cutoff."""
     past_of_volunteers: Past
@@ -86,11 +81,6 @@ class _Holder:
     @cached_property
     def are_loose(self) -> Mask:
         return self.nodes.flagged.has(Flag.LOOSE)
-
-    def send(self, rows: T, arcs: I32 | I64) -> Shuffle[T]:
-        """Each row goes to the owner of its arc's tail."""
-        owners = self.owners.partitions.take(self.raw.tails_of(arcs))
-        return Shuffle.by(rows, owners, layout(self.task.spec).partitions)
 
     def tests(self, sampled: I64, newest: I64) -> TestEdges:
         arcs = np.append(sampled, newest)
@@ -157,7 +147,7 @@ class _Holder:
         sent = Shuffle.by(rows, take(owners.partitions, tails), layout(task.spec).partitions)
         return arcs[roles & _TESTED > 0].astype(np.int64), newest, sent
 
-    def ties(self) -> Shuffle[Ties]:
+    def ties(self) -> Shuffle[SentTies]:
         """The distinct arcs of the loose nodes."""
         task, nodes, raw, labels = self.task, self.nodes, self.raw, self.labels
         arcs, tails = raw.leaving(nodes.tails.has(Flag.LOOSE))
@@ -165,14 +155,17 @@ class _Holder:
         firsts, repeats = distinct(paired(tails.astype(np.int64), raw.heads[arcs]))
         sums = np.bincount(repeats, weights).clip(max=np.finfo(np.float32).max)
         heads = nodes.flagged.take(raw.heads[arcs[firsts]])
-        ties = Ties(
+        ties = SentTies(
             tails=nodes.own[tails[firsts]],
             heads=heads.handles,
             weights=sums.astype(np.float32),
             tickets=raw.tickets[arcs[firsts]],
             head_is_loose=heads.has(Flag.LOOSE),
+            places=np.arange(len(firsts), dtype=np.int32),
+            partitions=self.owners.partitions[tails[firsts]],
+            rows=np.zeros(len(firsts), np.int32),
         )
-        return self.send(ties, arcs[firsts])
+        return ties.to_shards(layout(task.spec).shards)
 
 
 @kernel("Tuple((i4[::1], i4[::1], u1[::1]))(i8[::1], i4[::1], i4[::1], i8[::1], u1[::1], i8)")
@@ -219,9 +212,8 @@ def set_aside(task: Task, nodes: HeldNodes, raw: RawArcs, owners: Owners, labels
     ages[asked[holder.are_loose[raw.heads[asked]]]] = recency.NO_AGE
     return SetAside(
         tests=holder.tests(sampled, newest),
-        known=known,
         ties=holder.ties(),
-        dated=dated,
+        for_exams=ForExams(known, dated),
         latest=latest,
         own_dated=own_dated.rows,
         own_latest=own_latest.rows,

@@ -15,8 +15,9 @@ from graphquilt.kernels.columns import I32
 from graphquilt.kernels.linalg import unit
 from graphquilt.kernels.randomness import derive, random_vectors
 from graphquilt.method import handles
-from graphquilt.pipeline.common import Addresses, Embedding, look_up
-from graphquilt.pipeline.publish.edges import Ties
+from graphquilt.pipeline.common import Embedding
+from graphquilt.pipeline.publish.members import Members
+from graphquilt.pipeline.publish.ties import SentTies, Ties
 
 
 class Placed(Embedding):
@@ -39,12 +40,14 @@ class Placed(Embedding):
 class AddressedTies(Ties):
     partitions: I32
     rows: I32
-    """Those of the heads, and then those of the distinct tails."""
+    """Those of the heads. The rows of the distinct tails follow."""
 
     @classmethod
-    def of(cls, ties: Ties, addresses: Lookup[Addresses]) -> Self:
-        at = look_up(addresses, np.append(ties.heads, np.unique(ties.tails)))
-        return cls(**vars(ties), **vars(at))
+    def of(cls, sent: SentTies, members: Members) -> Self:
+        ties = vars(sent.take(np.argsort(sent.places, kind="stable")))
+        del ties["places"]
+        ties["rows"] = np.append(ties["rows"], members.rows_of(handles.numbers(np.unique(sent.tails))))
+        return cls(**ties)
 
     def fold(self, task: Task, finished: Lookup[Embedding]) -> Placed:
         """Put each of the partition's loose nodes among its trained neighbours."""

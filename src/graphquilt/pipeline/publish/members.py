@@ -5,21 +5,22 @@ A partition's *members* are in order of shard and rank, like the rows of its fin
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Parcel, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import bounds_of, ranges, renumber, scatter
+from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges, renumber, runs_of, scatter, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Owners, Rows, Steady
 from graphquilt.pipeline.history import History, last_codes
 from graphquilt.pipeline.layout import layout
-from graphquilt.pipeline.pack.neighbours import Answers
+from graphquilt.pipeline.pack.neighbours import Answers, Askers
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.publish.drift import DriftSample
+from graphquilt.pipeline.publish.ties import SentTies
 from graphquilt.pipeline.returning import Whereabouts, can_drift
 from graphquilt.pipeline.train.memory import Memory
-from graphquilt.pipeline.wanted import Wanted, answer, ranks_of
+from graphquilt.pipeline.wanted import ranks_of
 
 
 class Members(Degrees):
@@ -38,15 +39,22 @@ class Members(Degrees):
         return np.where(rows < len(self.numbers), rows, np.int32(-1))
 
 
-class Introduced(Outputs):
-    owners: Owners
-    addresses: Lookup[Addresses]
-    """These two are of the shard's nodes, by rank."""
+class Introductions(Parcel):
     members: Shuffle[Members]
     keys: Shuffle[Keys]
     """They are `shortened` and `without_hashes`."""
     answers: Shuffle[Answers]
     """Of the neighbours that each partition has asked about."""
+    askers: Shuffle[Askers]
+    """Of its members."""
+    ties: Shuffle[SentTies]
+
+
+class Introduced(Outputs):
+    owners: Owners
+    addresses: Lookup[Addresses]
+    """These two are of the shard's nodes, by rank."""
+    told: Introductions
 
 
 @step("pack", per="shard")
@@ -58,9 +66,10 @@ def introduce(
     history: History,
     last_ranks: Rows,
     steady: Shuffle[Steady] | None,
+    ties: Shuffle[SentTies],
 ) -> Introduced:
     """Learn where each of the shard's nodes has ended up, and tell the partitions that have it."""
-    heard = sent.rows
+    heard, shape = sent.rows, layout(task.spec)
     bounds = bounds_of(heard.member_counts)
     ranks = ranks_of(heard.member_gaps, bounds)
     if not np.array_equal(np.bincount(ranks), np.ones(len(keys))):
@@ -69,7 +78,7 @@ def introduce(
     addresses = Addresses(
         scatter(owners, ranks), scatter(ranges(heard.first_rows, heard.member_counts), ranks)
     )
-    numbers = ranks * np.int64(layout(task.spec).shards) + task.index
+    numbers = ranks * np.int64(shape.shards) + task.index
     returning = can_drift(history, has_edges=degrees.relation_counts > 0)[ranks]
     members = Members(
         **vars(degrees.take(ranks)), numbers=numbers, types=keys.types[ranks], returning=returning
@@ -82,13 +91,20 @@ def introduce(
         lengths=scatter(heard.arc_counts, ranks),
         last_ranks=np.where(are_steady, last_ranks.rows, np.int32(-1)),
     )
-    return Introduced(
-        owners=Owners(addresses.partitions),
-        addresses=Lookup.write(task, addresses),
+    of_wanted = bounds_of(heard.lengths)
+    wanted = ranks_of(heard.gaps, of_wanted)
+    askers = Shuffle(Askers.empty(), np.zeros_like(bounds))
+    if task.spec.continues or task.spec.settings.low_memory:
+        order, by_member = group(take(inverse(ranks), wanted), len(ranks))
+        askers = Shuffle(Askers(np.diff(by_member), take(runs_of(heard.lengths), order)), bounds)
+    told = Introductions(
         members=Shuffle(members, bounds),
         keys=Shuffle(keys.take(ranks).without_hashes(), bounds),
-        answers=answer(Shuffle(Wanted(heard.gaps), bounds_of(heard.lengths)), answers),
+        answers=Shuffle(answers.take(wanted), of_wanted),
+        askers=askers,
+        ties=ties.rows.to_owners(addresses, shape.shards, shape.partitions),
     )
+    return Introduced(Owners(addresses.partitions), Lookup.write(task, addresses), told)
 
 
 class LastNight(Outputs):

@@ -24,10 +24,10 @@ from graphquilt.kernels.randomness import derive
 from graphquilt.method import echoes, stitching, strain, temperature, training, tuning
 from graphquilt.method.arcs import Arcs
 from graphquilt.method.model import Model, Objective
-from graphquilt.pipeline.common import CoarseVectors, Graph, Rows, with_own
+from graphquilt.pipeline.common import CoarseVectors, Graph, with_own
 from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
-from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours, News
+from graphquilt.pipeline.pack.neighbours import Asked, LastNumbers, Neighbours, News
 from graphquilt.pipeline.pack.subgraphs import NodeSample
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.train.halo import Halo, Outside, WholeHalo, send
@@ -224,7 +224,7 @@ def stitch(
     moved: Shuffle[Outside] | None,
     proposals: Proposals | None,
     whole: BlobRef | None,
-    asked: Shuffle[Rows],
+    asked: Asked,
     last: LastNumbers | None,
     trained: Sequence[PartitionFacts],
 ) -> Stitched | Refused:

@@ -22,27 +22,21 @@ from graphquilt.kernels.columns import I8, I32, I64, U8, Mask
 from graphquilt.kernels.grouping import renumber, take
 from graphquilt.method import handles
 from graphquilt.method.model import Model
-from graphquilt.pipeline.common import CoarseVectors, Graph, Rows
+from graphquilt.pipeline.common import CoarseVectors, Graph
 from graphquilt.pipeline.facts import PartitionFacts
-from graphquilt.pipeline.pack.neighbours import LastNumbers, Neighbours
+from graphquilt.pipeline.pack.neighbours import Asked, LastNumbers, Neighbours
 from graphquilt.settings import DIMENSION
 from graphquilt.storage.blobs import BlobRef
 
 
-@step("pack", per="partition")
-def ask_owners(task: Task, neighbours: Neighbours) -> Shuffle[Rows]:
-    """Tell each partition which of its rows to hand out to this one."""
-    return Shuffle(Rows(neighbours.rows_there), neighbours.bounds)
-
-
 @step("stitch", per="partition")
-def hand_out(task: Task, vectors: Lookup[CoarseVectors], asked: Shuffle[Rows]) -> Shuffle[CoarseVectors]:
+def hand_out(task: Task, vectors: Lookup[CoarseVectors], asked: Asked) -> Shuffle[CoarseVectors]:
     """Write out the rows that the other partitions would gather, so that each can read its own in one piece.
 
     A gather touches nearly every page of every table. Unless they all fit in memory, every task would read
     them all from the disk.
     """
-    return Shuffle(vectors.part(task.index).read().take(asked.rows.rows), asked.bounds)
+    return Shuffle(vectors.part(task.index).read().take(asked.rows), asked.bounds)
 
 
 @step("stitch", per="partition", stashed=True)
@@ -72,11 +66,11 @@ class Outside(CoarseVectors):
     """Among the `Neighbours`. On their way, they are among those that the reader has asked of the sender."""
 
 
-def send(asked: Shuffle[Rows], is_sent: Mask, shown: U8) -> Shuffle[Outside]:
-    at = np.flatnonzero(take(is_sent, asked.rows.rows))
+def send(asked: Asked, is_sent: Mask, shown: U8) -> Shuffle[Outside]:
+    at = np.flatnonzero(take(is_sent, asked.rows))
     bounds = at.searchsorted(asked.bounds)
     places = at - asked.bounds[:-1].repeat(np.diff(bounds))
-    return Shuffle(Outside(shown.take(asked.rows.rows[at], axis=0), places.astype(np.int32)), bounds)
+    return Shuffle(Outside(shown.take(asked.rows[at], axis=0), places.astype(np.int32)), bounds)
 
 
 class WholeHalo(CoarseVectors):
