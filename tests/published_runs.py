@@ -19,7 +19,7 @@ from graphquilt.method.recency import POPULARITY_SCALE
 from graphquilt.pipeline.facts import RunFacts
 from graphquilt.published.directory import Buckets, Entries
 from graphquilt.published.format import Manifest, NodeType, Part, Shard
-from graphquilt.published.parts import PartNodes, write_part
+from graphquilt.published.parts import Cells, PartNodes, write_part
 from graphquilt.runs.ledger import Ledger, Stored
 from graphquilt.runs.records import Cost, RunRecord
 from graphquilt.settings import DIMENSION, RunSettings
@@ -76,19 +76,22 @@ def _parts(blobs, space, keys, vectors, type_count):
     parts, rows = [], np.empty(len(keys), np.int32)
     for at in range(4):
         some = nodes.take(places[at::4])
+        its_codes, biases = codes[at::4].copy(), some.biases_by(ranking, RELATIONS)
+        cells = Cells.of(some.types, some.relation_counts > 0, its_codes, biases(None))
         part = write_part(
             blobs,
             space,
             at,
             some,
-            codes[at::4].copy(),
-            some.biases_by(ranking, RELATIONS),
+            its_codes,
+            cells,
+            biases,
             len(RELATIONS),
             type_count,
             places[at::4] < 0,
         )
         parts.append(Part(partition=at, nodes=part.nodes, cell_lists=2 * type_count, vectors=part.vectors))
-        rows[at::4] = np.argsort(part.order)
+        rows[at::4] = np.argsort(cells.order)
     return parts, rows
 
 

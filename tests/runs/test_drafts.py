@@ -42,6 +42,30 @@ def test_it_keeps_that_if_it_may_have_been_published_before_the_catalog_went_bac
     assert is_there(nights, vectors)
 
 
+def test_a_directory_that_was_written_before_any_vector_is_given_up_and_written_again(tmp_path, monkeypatch):
+    lake, home = Lake(tmp_path / "lake", seed=0), tmp_path / "home"
+    options = {"home": home, "run_id": "monday", "workers": 2, "progress": False, **lake.options}
+
+    def write_only_the_directory(dealer, state, held_back, start=Dealer._start_ready_tasks):
+        if state.step.name != "publish":
+            start(dealer, state, held_back)
+        elif not dealer._backlog.steps["write_directory"].due:
+            raise GraphquiltError("the disks are full")
+
+    with monkeypatch.context() as patch, pytest.raises(GraphquiltError, match="the disks are full"):
+        patch.setattr(Dealer, "_start_ready_tasks", write_only_the_directory)
+        graphquilt.embed(lake.path, **options)
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        ledger = Ledger(catalog)
+        assert ledger.receipts(ledger.run("monday"), "write_directory")
+        draft = ledger.run("monday").space_of("write_directory")
+        retention.make_room(ledger, blobs)
+        assert draft not in blobs.spaces()
+        graphquilt.embed(lake.path, **options).close()
+        blobs.sweep(draft)
+    command(home, "verify")
+
+
 def test_it_is_finished_from_its_saved_partitions_and_no_late_sweep_harms_it(tmp_path, monkeypatch):
     lake, home = Lake(tmp_path / "lake", seed=0), tmp_path / "home"
 

@@ -251,11 +251,11 @@ class Driver:
     def _forget_old_drafts(self) -> None:
         """Their blobs have been given up, and the steps that wrote them now write to other spaces."""
         if given_up := self._run.spaces_given_up():
-            first = PUBLISHING_STEPS[0]
-            receipts = self._patiently(partial(self._fleet.ledger.receipts, self._run, first))
+            read = partial(self._fleet.ledger.receipts, self._run)
+            receipts = (each for step in PUBLISHING_STEPS for each in self._patiently(partial(read, step)))
             if any(ref.space in given_up for receipt in receipts for ref in receipt.kept()):
                 steps = load_pipeline().plan(self._run.spec)
-                self._retract(itertools.dropwhile(lambda step: step.name != first, steps))
+                self._retract(itertools.dropwhile(lambda step: step.name not in PUBLISHING_STEPS, steps))
 
     def _follow_plan(self) -> End | Replan | Retraction:
         """Run one schedule, resuming from the receipts in the catalog."""

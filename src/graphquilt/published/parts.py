@@ -114,11 +114,28 @@ class CellList(Columns):
         return self.top_biases[:, column]
 
 
+class Cells(Columns):
+    """How a part lists its nodes. The columns differ in length."""
+
+    order: I32
+    """Which node each row holds."""
+    bounds: I64
+    """Of each cell's rows."""
+
+    @classmethod
+    def of(cls, lists: I32, has_edges: Mask, codes: U8, biases: F32) -> Self:
+        in_cells, bounds = cells.divide(np.flatnonzero(has_edges), lists, codes, biases)
+        return cls(np.append(in_cells, np.flatnonzero(~has_edges).astype(np.int32)), bounds)
+
+
+def lists_of(types: I32, type_count: int, unsold: Mask) -> I32:
+    """The cell list of each node."""
+    return types + np.int32(type_count) * unsold
+
+
 class WrittenPart(NamedTuple):
     nodes: BlobRef
     vectors: BlobRef
-    order: I32
-    """Which of the given nodes each row holds."""
     codes: U8
 
 
@@ -128,22 +145,21 @@ def write_part(
     partition: int,
     nodes: PartNodes,
     codes: U8,
+    divided: Cells,
     by_relation: BiasesByRelation,
     relation_count: int,
     type_count: int,
     unsold: Mask,
 ) -> WrittenPart:
-    """Divide a partition's nodes into cells, and write them in that order."""
+    """Write a partition's nodes in the order of their cells."""
     biases = [by_relation(code) for code in (None, *range(min(relation_count, _RANKINGS - 1)))]
-    has_edges = nodes.relation_counts > 0
-    lists = nodes.types + np.int32(type_count) * unsold
-    in_cells, bounds = cells.divide(np.flatnonzero(has_edges), lists, codes, biases[0])
-    firsts = bounds[:-1]
+    lists = lists_of(nodes.types, type_count, unsold)
+    order, bounds = divided.order, divided.bounds
+    in_cells, firsts = order[: bounds[-1]], bounds[:-1]
     top_biases = np.zeros((len(firsts), _RANKINGS), np.float32)
     for column, some in enumerate(biases):
         top_biases[:, column] = np.maximum.reduceat(some[in_cells], firsts)
 
-    order = np.append(in_cells, np.flatnonzero(~has_edges).astype(np.int32))
     nodes = replace(nodes.take(order), rows=np.arange(len(order), dtype=np.int32))
     codes = codes.take(order, axis=0)
     listed = CellList(
@@ -159,7 +175,6 @@ def write_part(
     return WrittenPart(
         nodes=blobs.put_sections(space, sections, partition),
         vectors=blobs.put_table(space, codes, partition),
-        order=order,
         codes=codes,
     )
 

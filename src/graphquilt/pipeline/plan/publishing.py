@@ -11,11 +11,10 @@ from graphquilt.pipeline.plan.training import Embedded
 from graphquilt.pipeline.publish.contests import Described
 from graphquilt.pipeline.publish.edges import SetAside
 from graphquilt.pipeline.publish.exams import pose_questions
-from graphquilt.pipeline.publish.folding import Placed
 from graphquilt.pipeline.publish.inspection import inspect
 from graphquilt.pipeline.publish.judges import choose_judges
 from graphquilt.pipeline.publish.manifest import Concluded, write_manifest
-from graphquilt.pipeline.publish.rivals import rank_targets
+from graphquilt.pipeline.publish.rivals import Ranked, rank_targets
 from graphquilt.pipeline.publish.scoring import score
 from graphquilt.pipeline.publish.turning import turn_back
 from graphquilt.pipeline.publish.unsold import hear_judges
@@ -25,7 +24,7 @@ from graphquilt.pipeline.publish.vectors import publish, write_directory
 class Examined(NamedTuple):
     aside: SetAside
     described: Described
-    placed: Placed
+    ranked: Ranked
     ranking: Ranking
     holdout: Holdout
 
@@ -57,6 +56,9 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
         entrants=described.entrants,
         ties=described.ties,
         finished=finished,
+        own=described.members,
+        recent=described.popularity,
+        labels=labels,
     )
     scored = score(
         exams=posed.exams,
@@ -66,7 +68,7 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
         size=chosen.size,
         labels=labels,
     )
-    return Examined(aside, described, ranked.placed, scored.ranking, scored.holdout)
+    return Examined(aside, described, ranked, scored.ranking, scored.holdout)
 
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
@@ -76,7 +78,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
     addresses = introduced.addresses
     labels, night = listed.labels, listed.night
     finished, proposals = embedded.finished, embedded.proposals
-    aside, described, placed, ranking, holdout = examined
+    aside, described, ranked, ranking, holdout = examined
 
     turn = None
     if spec.is_turned:
@@ -94,7 +96,8 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         own=described.members,
         keys=described.keys,
         finished=finished,
-        placed=placed,
+        placed=ranked.placed,
+        cells=ranked.cells,
         turn=turn,
         recent=described.popularity,
         leanings=embedded.leanings,
@@ -105,19 +108,20 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         labels=labels,
     )
     directory = write_directory(
-        listings=published.listings,
+        listings=ranked.listings,
         owners=introduced.owners,
         keys=numbered.keys,
         degrees=numbered.degrees,
         signed=numbered.signed,
         imprints=numbered.imprints,
         labels=labels,
+        after=ranking,
     )
     vectors = every(published.vectors)
     inspected = inspect(
         everyones=every(packed.probes),
         addresses=addresses,
-        places=published.places,
+        places=ranked.places,
         vectors=vectors,
     )
     return write_manifest(

@@ -12,6 +12,7 @@ These follow the stitch:
 exams       poses the test edges as questions, and chooses the half-life
 rivals      counts the nodes that beat each test edge's target
 folding     places the nodes that have only reserved edges
+arranging   gives each node its row, among similar ones
 scoring     fits the bias, and measures recall
 turning     fits the rotation that brings the vectors back onto last night's
 judges      makes the queries by whose lists `unsold` fits the lift of nodes that have had no chance

@@ -154,6 +154,10 @@ class Exams(Frozen):
             usual=[usual(code) for code in range(len(names))],
         )
 
+    def usual_ranking(self, has_times: bool) -> Ranking:
+        """It is right only for all relations together."""
+        return (self.newest if has_times else self.random)[self.overall]
+
     def ranking(self, overall: int, columns: dict[str, int]) -> Ranking:
         """With these columns for all relations together, and for some of them."""
         lifted = self.random[-1]

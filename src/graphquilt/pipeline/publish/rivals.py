@@ -5,16 +5,20 @@ No task holds them all: each partition counts its own, and the counts are added 
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Outputs, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Shuffle, Task, step
 from graphquilt.kernels.columns import I64, U8, Columns
 from graphquilt.kernels.grouping import distinct
 from graphquilt.kernels.ranking import Exclusions, count_better
 from graphquilt.method import tuning
 from graphquilt.method.bias import STRENGTHS
-from graphquilt.pipeline.common import Embedding
-from graphquilt.pipeline.publish.contests import Entrants, by_contest
+from graphquilt.pipeline.common import Embedding, Rows
+from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.publish.arranging import Arranged, Listings
+from graphquilt.pipeline.publish.contests import Entrants, Popularity, by_contest
 from graphquilt.pipeline.publish.exams import Exams, Questions
 from graphquilt.pipeline.publish.folding import AddressedTies, Placed
+from graphquilt.pipeline.publish.members import Members
+from graphquilt.published.parts import Cells
 
 TOP = tuning.LENGTH_OF_A_LIST
 DEEPEST = 2 * TOP
@@ -42,6 +46,10 @@ class Rivals(Columns):
 class Ranked(Outputs):
     rivals: Rivals
     placed: Placed
+    cells: Cells
+    listings: Shuffle[Listings]
+    places: Lookup[Rows]
+    """Each member's row in the part."""
 
 
 @step("publish", per="partition")
@@ -52,12 +60,21 @@ def rank_targets(
     entrants: Entrants,
     ties: AddressedTies,
     finished: Lookup[Embedding],
+    own: Members,
+    recent: Popularity,
+    labels: Labels,
 ) -> Ranked:
-    """Place the partition's loose nodes, and count its nodes that beat each target."""
+    """Place the partition's loose nodes. Count its nodes that beat each target, and arrange them."""
     placed = ties.fold(task, finished)
-    if not len(questions.sources):
-        return Ranked(Rivals.empty(), placed)
     embedding = placed.among(task, finished.part(task.index).read())
+    usual = exams.usual_ranking(task.spec.snapshot.has_times)
+    arranged = Arranged.of(task, own, embedding, recent, usual, labels)
+    return Ranked(_count_rivals(exams, questions, entrants, embedding), placed, *arranged)
+
+
+def _count_rivals(exams: Exams, questions: Questions, entrants: Entrants, embedding: Embedding) -> Rivals:
+    if not len(questions.sources):
+        return Rivals.empty()
     counts = np.zeros(questions.scores.shape, np.uint8)
     for contest, its in by_contest(questions.relations, questions.is_newest, questions.target_types):
         theirs = entrants.of(contest)
@@ -76,4 +93,4 @@ def rank_targets(
                 most=DEEPEST,
             )
     better = counts[:, :-1].ravel()
-    return Ranked(Rivals(counts[:, -1], places=np.flatnonzero(better), better=better[better > 0]), placed)
+    return Rivals(counts[:, -1], places=np.flatnonzero(better), better=better[better > 0])

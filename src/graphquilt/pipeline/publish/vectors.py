@@ -1,4 +1,4 @@
-"""Each partition writes its part of the run. Each shard then lists where its nodes' vectors are."""
+"""Each partition writes its part of the run. Meanwhile each shard lists where its nodes' vectors are."""
 
 from functools import partial
 
@@ -6,8 +6,7 @@ import numpy as np
 
 from graphquilt.dataflow import Kept, Lookup, Outputs, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
-from graphquilt.kernels.columns import F32, I32
-from graphquilt.kernels.grouping import bounds_of, inverse, spread
+from graphquilt.kernels.grouping import inverse, spread
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.bias import Ranking
 from graphquilt.method.degrees import Degrees
@@ -18,12 +17,12 @@ from graphquilt.pipeline.common import (
     Rows,
     Signed,
     Turn,
-    locate,
 )
 from graphquilt.pipeline.imprints import Sample
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import are_unsold
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.publish.arranging import Listings
 from graphquilt.pipeline.publish.contests import Popularity
 from graphquilt.pipeline.publish.drift import DriftSample, Likeness
 from graphquilt.pipeline.publish.folding import Placed
@@ -33,16 +32,9 @@ from graphquilt.pipeline.publish.members import Members
 from graphquilt.pipeline.publish.unsold import BestScores
 from graphquilt.pipeline.train.leanings import OwnLeanings
 from graphquilt.published.directory import Buckets, Entries
-from graphquilt.published.parts import PartNodes, write_part
+from graphquilt.published.parts import Cells, PartNodes, write_part
 from graphquilt.storage.blobs import SCRATCH, BlobRef
 from graphquilt.storage.formats import SIGNATURES
-
-
-class Listings(Degrees):
-    """What a partition tells the shards of its members. The counts are of their popularity."""
-
-    rows: I32
-    base_bias: F32
 
 
 class Published(Outputs):
@@ -50,9 +42,6 @@ class Published(Outputs):
     vectors: Kept[BlobRef]
     queries: Kept[BlobRef | None]
     memory_rows: Kept[BlobRef]
-    listings: Shuffle[Listings]
-    places: Lookup[Rows]
-    """Each member's row in the part."""
     likeness: Likeness
     damage: Damage
     tried: Lookup[BestScores]
@@ -65,6 +54,7 @@ def publish(
     keys: Keys,
     finished: Lookup[Embedding],
     placed: Placed,
+    cells: Cells,
     turn: Turn | None,
     recent: Popularity,
     leanings: OwnLeanings | None,
@@ -77,10 +67,6 @@ def publish(
     """Write the partition's vectors in search cells, with their keys, degrees, popularity and queries."""
     embedding = placed.among(task, finished.part(task.index).read())
     codes = embedding.codes.copy()
-    if len(codes) != len(own.numbers):
-        raise BrokenPromiseError(
-            f"partition {task.index} has {len(codes)} vectors for {len(own.numbers)} nodes"
-        )
     popularity = recent.at(ranking.half_life_days, own.degrees)
     nodes = PartNodes.of(keys.in_full(), embedding.base_bias, own.degrees, popularity)
     unsold = are_unsold(own.types, own.degrees, labels)
@@ -93,29 +79,32 @@ def publish(
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
 
     part = write_part(
-        task.blobs, task.space, task.index, nodes, codes, biases, len(relations), len(labels.types), unsold
+        task.blobs,
+        task.space,
+        task.index,
+        nodes,
+        codes,
+        cells,
+        biases,
+        len(relations),
+        len(labels.types),
+        unsold,
     )
-    rows = inverse(part.order)
 
     queries = None
     if leanings:
         turned = leanings.queries(embedding.codes, leanings.fetch(task, embedding.codes, addresses, finished))
         if turn:
             turn.apply(turned, has_edges)
-        turned = turned.take(part.order, axis=0)
+        turned = turned.take(cells.order, axis=0)
         queries = task.blobs.put_table(task.space, turned, task.index)
-    listings = Listings(**vars(popularity), rows=rows, base_bias=embedding.base_bias)
-    shards = layout(task.spec).shards
-    by_shard = bounds_of(np.bincount(locate(own.numbers, shards)[0], minlength=shards))
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
         queries=queries,
-        memory_rows=Lookup.write(task, Rows(part.order)).parts[0],
-        listings=Shuffle(listings, by_shard),
-        places=Lookup.write(task.writing(SCRATCH), Rows(rows)),
+        memory_rows=Lookup.write(task, Rows(cells.order)).parts[0],
         likeness=likeness,
-        damage=Damage.of(task, embedding, turn, has_edges, part.codes, rows),
+        damage=Damage.of(task, embedding, turn, has_edges, part.codes, inverse(cells.order)),
         tried=Lookup.write(task.writing(SCRATCH), tried),
     )
 
@@ -137,8 +126,13 @@ def write_directory(
     signed: Signed,
     imprints: Sample,
     labels: Labels,
+    after: Ranking,
 ) -> Listed:
-    """Check that each of the shard's nodes has one vector, and write under its key where that is."""
+    """Check that each of the shard's nodes has one vector, and write under its key where that is.
+
+    It waits for the ranking, as `publish` does, only so that its tasks queue behind those. They have little
+    to read, and so can go to the machines that are first to finish their partitions.
+    """
     shape = layout(task.spec)
     places, bounds = spread(owners.partitions, shape.partitions)
     if not np.array_equal(bounds, listings.bounds):
