@@ -156,9 +156,10 @@ def test_in_a_large_graph_a_few_shards_probe_every_partition(sound, monkeypatch)
     monkeypatch.setattr("graphquilt.pipeline.cut.assignment._PROBES_PER_PARTITION", 400)
     monkeypatch.setattr("graphquilt.pipeline.cut.assignment._PARTITIONS_PER_INSPECTOR", 2)
     done = sound.again("pack")
-    tallies = [done.output("inspect", shard).probes for shard in range(8)]
+    tallies = [done.output("inspect", shard).groups for shard in range(8)]
     assert not any(tallies[3:])
-    assert np.sum(tallies[:3], axis=0).min() >= gate.FEWEST_PROBES
+    probes = [sum(each[group][0] for each in tallies[:3] if group in each) for group in range(2 * 6)]
+    assert min(probes) >= gate.FEWEST_PROBES
 
 
 def test_hubs_are_held_out_only_if_there_are_too_few_other_anchors():

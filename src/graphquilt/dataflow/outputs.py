@@ -14,6 +14,8 @@ from typing import (
     get_type_hints,
 )
 
+from pydantic_core import from_json
+
 from graphquilt.dataflow import transport
 from graphquilt.dataflow.tasks import Facts, Replan, Result, Task
 from graphquilt.dataflow.transport import Lookup, Parcel, Runs, Shuffle
@@ -153,14 +155,19 @@ def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
 
 def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
     """This output of each result, apart."""
-    if is_a(field.kind, Facts):
-        return [field.kind.model_validate(result.facts) for result in results]
+    if is_a(field.kind, Frozen):
+        return [field.kind.model_validate(each) for each in as_json(task, field, results)]
     if is_a(field.kind, BlobRef):
         return [result.blobs.get(field.name) for result in results]
     refs = [result.blobs[field.name] for result in results]
     if is_a(field.kind, Runs):
         return [Runs(task.blobs, get_args(field.kind)[0], ref) for ref in refs]
-    if is_a(field.kind, Frozen):
-        documents = task.blobs.read_sections([(ref, 0) for ref in refs])
-        return [field.kind.model_validate_json(bytes(document)) for document in documents]
     return [load(task, field, [result]) for result in results]
+
+
+def as_json(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
+    """The facts or the document of each result, as plain values."""
+    if is_a(field.kind, Facts):
+        return [result.facts for result in results]
+    documents = task.blobs.read_sections([(result.blobs[field.name], 0) for result in results])
+    return [from_json(bytes(document)) for document in documents]

@@ -7,7 +7,8 @@ never asks for "its own" part of an output that is divided in another way.
 
 import inspect
 import itertools
-from collections import Counter
+import operator
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, field, replace
@@ -79,10 +80,9 @@ class Placeholder:
             task = replace(task, blobs=task.broadcast)
         if self.reading == "joined":
             return outputs.load(task, self.field, results)
-        values = outputs.load_each(task, self.field, results)
         if self.reading == "every":
-            return values
-        return self.field.kind.model_validate(reduce(_add, (value.model_dump() for value in values)))
+            return outputs.load_each(task, self.field, results)
+        return self.field.kind.model_validate(_sum(outputs.as_json(task, self.field, results)))
 
     def _unstash(self, task: Task) -> object:
         made = task.own[self.call.name].blobs[self.field.name]
@@ -332,11 +332,16 @@ def _read_as(reading: Reading, output: R) -> R:
     return cast(R, replace(cast(Placeholder, output), reading=reading))
 
 
-def _add(a: Any, b: Any) -> Any:
-    if a is None or b is None:
-        return b if a is None else a
-    if isinstance(a, dict):
-        return {key: _add(a.get(key), b.get(key)) for key in a | b}
-    if isinstance(a, list | tuple):
-        return [_add(x, y) for x, y in itertools.zip_longest(a, b)]
-    return a + b
+def _sum(terms: Sequence[Any]) -> Any:
+    """Of values as JSON has them. Floats are added from left to right, in any version of Python."""
+    if not (terms := [term for term in terms if term is not None]):
+        return None
+    if isinstance(terms[0], dict):
+        by_key = defaultdict(list)
+        for term in terms:
+            for key, value in term.items():
+                by_key[key].append(value)
+        return {key: _sum(values) for key, values in by_key.items()}
+    if isinstance(terms[0], list):
+        return [_sum(column) for column in itertools.zip_longest(*terms)]
+    return reduce(operator.add, terms)

@@ -15,7 +15,8 @@ from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts
 
 _PROBES_PER_PARTITION = 2048
-_PARTITIONS_PER_INSPECTOR = 64
+_PARTITIONS_PER_INSPECTOR = 8
+_MOST_INSPECTORS = 128
 
 
 class Probes(Columns):
@@ -35,7 +36,8 @@ class Probes(Columns):
     @classmethod
     def of_shard(cls, task: Task, everyone: Sequence["Probes"]) -> "Probes":
         """The first few shards take them all, since each that has any must read from every other."""
-        count = max(-(-len(everyone) // layout(task.spec).shards), _PARTITIONS_PER_INSPECTOR)
+        inspectors = min(layout(task.spec).shards, _MOST_INSPECTORS)
+        count = max(-(-len(everyone) // inspectors), _PARTITIONS_PER_INSPECTOR)
         nothing = cls(np.empty(0, np.int64), np.empty(0, np.int64))
         return cls.concatenated([nothing, *everyone[task.index * count : (task.index + 1) * count]])
 

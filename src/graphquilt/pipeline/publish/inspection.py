@@ -10,9 +10,8 @@ from collections.abc import Iterable, Sequence
 from typing import Self
 
 import numpy as np
-from pydantic import Field
 
-from graphquilt.dataflow import Lookup, Refused, Replan, Task, step
+from graphquilt.dataflow import Facts, Lookup, Refused, Replan, Task, step
 from graphquilt.kernels import rotations
 from graphquilt.kernels.columns import I32, U8, Mask
 from graphquilt.method import gate
@@ -21,7 +20,6 @@ from graphquilt.pipeline.cut.assignment import Probes
 from graphquilt.pipeline.facts import StitchFacts
 from graphquilt.pipeline.layout import layout
 from graphquilt.published.format import gather_codes
-from graphquilt.settings import Frozen
 from graphquilt.storage.blobs import BlobRef
 
 _ATTEMPTS = ("training", "repeating that", "retraining", "re-cutting")
@@ -30,8 +28,8 @@ _THE_SAME = 0.99
 _OF_A_DAMAGED_NODE = 1.0
 
 
-class Damage(Frozen):
-    nodes: dict[int, int] = Field(default_factory=dict)
+class Damage(Facts):
+    nodes: dict[int, int]
     """For each partition that has any, how many were not written as they passed the gate."""
 
     @classmethod
@@ -47,18 +45,15 @@ class Damage(Frozen):
         return cls(nodes={} if is_sound.all() else {task.index: (~is_sound).sum()})
 
 
-class ProbeCounts(Frozen):
-    """For each partition, first of the arcs within it and then of those that leave it."""
-
-    probes: tuple[int, ...] = ()
-    misses: tuple[int, ...] = ()
-    tails: tuple[int, ...] = ()
+class ProbeCounts(Facts):
+    groups: dict[int, tuple[int, int, int]]
+    """Probes, misses and distinct tails. Group 2p has the arcs within partition p, and 2p + 1 the others."""
 
     @classmethod
     def of(cls, task: Task, probes: Probes, partitions: I32, codes: U8) -> Self:
         """`partitions` and `codes` are those of the tails, and then those of the heads."""
         count = len(probes.tails)
-        tested, missed, tails = gate.count_misses(
+        counts = gate.count_misses(
             tails=probes.tails,
             owners=partitions[:count],
             leaves=partitions[:count] != partitions[count:],
@@ -66,11 +61,15 @@ class ProbeCounts(Frozen):
             head_codes=codes[count:],
             partitions=layout(task.spec).partitions,
         )
-        return cls(probes=tested.tolist(), misses=missed.tolist(), tails=tails.tolist())
+        probed = np.flatnonzero(counts[0])
+        return cls(groups=dict(zip(probed.tolist(), np.column_stack(counts)[probed].tolist(), strict=True)))
 
     def errors(self) -> dict[int, float]:
         """Of the partitions that have enough probes to tell."""
-        errors = gate.published_errors(np.array(self.probes), np.array(self.misses), np.array(self.tails))
+        counts = np.zeros((2 * (max(self.groups, default=0) // 2 + 1), 3), np.int64)
+        for group, its in self.groups.items():
+            counts[group] = its
+        errors = gate.published_errors(*counts.T)
         return {partition: round(error, 4) for partition, error in enumerate(errors) if error is not None}
 
     def failures(self, task: Task, damaged: Iterable[int] = ()) -> dict[int, float]:
@@ -112,7 +111,7 @@ def inspect(
     """Test the shard's probes on the published vectors. In a large graph, only the first shards have any."""
     probes = Probes.of_shard(task, everyones)
     if not len(probes.tails):
-        return ProbeCounts()
+        return ProbeCounts(groups={})
     ends = np.concatenate([probes.tails, probes.heads])
     found = look_up(addresses, ends)
     at = places.gather(found.partitions, found.rows)
