@@ -112,6 +112,15 @@ class Flagged(Columns):
         return holders
 
 
+class Known(Flagged):
+    hashes: I64
+    """Of the keys, for the next night's survey. They are zero unless the holders are partitions."""
+
+    @classmethod
+    def of_keys(cls, spec: RunSpec, nodes: Flagged, hashes: I64) -> "Known":
+        return cls(nodes.handles, nodes.flags, hashes if spec.keeps_cut else np.zeros_like(nodes.handles))
+
+
 AnyFlagged = TypeVar("AnyFlagged", bound=Flagged)
 
 

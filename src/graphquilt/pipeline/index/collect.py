@@ -19,13 +19,14 @@ from graphquilt.pipeline.held import (
     Flag,
     Flagged,
     HeldNodes,
+    Known,
     RawArcs,
     count_holders,
     holders_of_slices,
     keeps_holders,
 )
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.index.roll import Tails, call_roll, kept_arcs
+from graphquilt.pipeline.index.roll import Identities, Tails, call_roll, kept_arcs
 from graphquilt.pipeline.index.route import Announced, RoutedArcs
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts
@@ -37,7 +38,7 @@ _VALUES = [column.name for column in schema(ArcValues)]
 class _Kept(NamedTuple):
     """Some arcs of the task's part of the cache. Their ends are rows of `nodes`."""
 
-    nodes: Flagged
+    nodes: Known
     raw: RawArcs
     holders: I32
     """Tonight's, for each tail."""
@@ -46,11 +47,12 @@ class _Kept(NamedTuple):
     """The positions of the arcs that have holders of their own, because their tails have become giants."""
 
     @classmethod
-    def of(cls, task: Task, renumbered: Shuffle[Flagged], labels: Labels, *, staying: bool) -> Self:
+    def of(
+        cls, task: Task, last: Tails, renumbered: Shuffle[Flagged], labels: Labels, *, staying: bool
+    ) -> Self:
         """Those that may be with their holder, or may not be."""
         spec = task.spec
-        last = Tails.kept(task)
-        nodes = last.by_row(Flagged.received(renumbered), renumbered.bounds[-1])
+        nodes = Known.of_keys(spec, last.by_row(Flagged.received(renumbered)), last.hashes)
         own = nodes.take(np.arange(len(last.flags)))
         is_sliced_anew = own.has(Flag.GIANT) & ~(last.has(Flag.GIANT) & keeps_holders(spec))
         holders = np.where(own.has(Flag.GIANT), np.int32(task.index), own.holders(spec))
@@ -65,9 +67,12 @@ class _Kept(NamedTuple):
 
 
 @step("index", per="kept")
-def forward(task: Task, renumbered: Shuffle[Flagged], labels: Labels) -> Shuffle[RoutedArcs]:
+def forward(
+    task: Task, renumbered: Shuffle[Flagged], identities: Shuffle[Identities] | None, labels: Labels
+) -> Shuffle[RoutedArcs]:
     """Send on the kept arcs that have another holder tonight."""
-    nodes, raw, holders, sliced, of_sliced = _Kept.of(task, renumbered, labels, staying=False)
+    last = Tails.kept(task, identities)
+    nodes, raw, holders, sliced, of_sliced = _Kept.of(task, last, renumbered, labels, staying=False)
     holders = holders.repeat(raw.lengths)
     holders[sliced] = of_sliced
     nobody = count_holders(task.spec)
@@ -99,16 +104,18 @@ def collect(
 ) -> Collected:
     """Give a row to each end of the holder's arcs, and merge the arcs that come into those that stay."""
     shards = layout(task.spec).shards
-    own = Flagged.received(announced)
+    own = Known.of_keys(task.spec, Flagged.received(announced), announced.rows.hashes)
     residents_first = np.argsort(own.holders(task.spec) != task.index, kind="stable")
     own, whereabouts = (
         own.take(residents_first),
         Whereabouts.concatenated([announced.rows]).take(residents_first),
     )
     sent = [routed.rows, forwarded.rows] if forwarded else [routed.rows]
-    last, kept, stays = Flagged.empty(), RawArcs.empty(), np.empty(0, np.bool_)
+    last, kept, stays = Known.empty(), RawArcs.empty(), np.empty(0, np.bool_)
     if renumbered:
-        last, kept, _, sliced, of_sliced = _Kept.of(task, renumbered, labels, staying=True)
+        last, kept, _, sliced, of_sliced = _Kept.of(
+            task, Tails.kept(task, None), renumbered, labels, staying=True
+        )
         stays = labels.are_live(kept.origins)
         stays[sliced] &= of_sliced == task.index
 
@@ -118,8 +125,8 @@ def collect(
     tails = of_sent("tail_ranks") * np.int64(shards) + of_sent("tail_shards") << handles.NUMBER_SHIFT
     tails = number_rows(own.handles, tails, shards)[1]
     is_used = _are_ends(kept.bounds, kept.heads, stays, len(last.flags))
-    ends = [Flagged(each.pop("head_handles"), each.pop("head_flags")) for each in sent]
-    nodes, heads = _numbered(own, [*ends, last.where(is_used)], shards)
+    ends = [Known(*map(each.pop, ("head_handles", "head_flags", "head_hashes"))) for each in sent]
+    nodes, hashes, heads = _numbered(own, [*ends, last.where(is_used)], shards)
     new_rows = np.full(len(is_used), ordering.UNUSED, np.int32)
     heads, new_rows[is_used] = np.split(heads, [len(tails)])
 
@@ -132,7 +139,7 @@ def collect(
     )
     arcs = RawArcs(**{name: take(added.pop(name), order) for name in _VALUES}, lengths=lengths, heads=heads)
     arcs = _merged(kept, stays, new_rows, arcs) if renumbered else arcs
-    return Collected(nodes, whereabouts, arcs, *call_roll(task, nodes))
+    return Collected(nodes, whereabouts, arcs, *call_roll(task, nodes, hashes))
 
 
 collect_by_shard = step("index", per="shard", checkpoint=True)(collect)
@@ -162,10 +169,11 @@ def _are_ends(bounds: I64, heads: I32, stays: Mask, rows: int) -> Mask:
     return is_end[:rows]
 
 
-def _numbered(own: Flagged, ends: list[Flagged], shards: int) -> tuple[HeldNodes, I32]:
-    """The holder's nodes, and the row of each of the ends. This uses those up."""
+def _numbered(own: Known, ends: list[Known], shards: int) -> tuple[HeldNodes, I64, I32]:
+    """The holder's nodes, their hashes, and the row of each of the ends. This uses those up."""
     nodes, rows = number_rows(own.handles, np.concatenate([each.pop("handles") for each in ends]), shards)
-    flags = np.empty(len(nodes), np.int32)
-    flags[rows] = np.concatenate([each.pop("flags") for each in ends])
-    flags[: len(own.flags)] = own.flags
-    return HeldNodes(**vars(ShardNodes.of(nodes, len(own.flags), shards)), flags=flags), rows
+    flags, hashes = np.empty(len(nodes), np.int32), np.empty(len(nodes), np.int64)
+    for name, column in (("flags", flags), ("hashes", hashes)):
+        column[rows] = joined(*(each.pop(name) for each in ends))
+        column[: len(own.flags)] = getattr(own, name)
+    return HeldNodes(**vars(ShardNodes.of(nodes, len(own.flags), shards)), flags=flags), hashes, rows

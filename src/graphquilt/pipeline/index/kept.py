@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from graphquilt.dataflow import Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Outputs, Shuffle, Task, cache, step
 from graphquilt.kernels.grouping import group, take
 from graphquilt.method import handles
 from graphquilt.pipeline.common import locate
@@ -16,6 +16,7 @@ from graphquilt.pipeline.index.reserve import Reserve
 from graphquilt.pipeline.index.roll import Identities, Tails, kept_arcs
 from graphquilt.pipeline.index.summaries import ArcsByTail, Summaries, summarize
 from graphquilt.pipeline.layout import layout
+from graphquilt.pipeline.wanted import Wanted
 from graphquilt.settings import Frozen
 
 _ARCS_AT_ONCE = 1 << 15
@@ -53,14 +54,15 @@ def take_stock(task: Task) -> Stock:
 
 class Surveyed(Outputs):
     summaries: Shuffle[KeptSummaries]
+    roll: Shuffle[Wanted]
+    """As the cache has it. So it reaches each shard in one read with the summaries."""
     fingerprints: Fingerprints
 
 
 @step("index", per="kept")
-def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Surveyed:
+def survey_kept(task: Task, identities: Shuffle[Identities] | None, stock: Stock) -> Surveyed:
     """Sum up and sample the arcs of one part of the cache, but for those whose splits have gone."""
-    tails = Tails.kept(task)
-    hashes = tails.by_row(identities.rows, identities.bounds[-1]).hashes
+    tails = Tails.kept(task, identities)
     names = list(stock.rows)
     # The new splits can only lower each relation's share, so this samples enough.
     shares = Shares.of(task.spec, {name: rows for name, rows in stock.rows.items() if rows})
@@ -72,7 +74,7 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
         by_tail = ArcsByTail(
             arcs.bounds, arcs.heads, arcs.kinds, arcs.logarithms, arcs.times, arcs.repeats, first
         )
-        found, sampled = summarize(by_tail, hashes, names, stock.reserve, highest)
+        found, sampled = summarize(by_tail, tails.hashes, names, stock.reserve, highest)
         summed_up.append(Summaries.concatenated([found]))  # The copy has no spare room.
         fingerprints.append(sampled.copy())
 
@@ -82,5 +84,6 @@ def survey_kept(task: Task, identities: Shuffle[Identities], stock: Stock) -> Su
     order, bounds = group(shards[with_arcs], layout(task.spec).shards)
     return Surveyed(
         summaries=Shuffle(KeptSummaries(**vars(found), ranks=ranks).take(with_arcs[order]), bounds),
+        roll=cache.left_for(task, "collect.roll"),
         fingerprints=Fingerprints.sampled(np.concatenate(fingerprints), names),
     )

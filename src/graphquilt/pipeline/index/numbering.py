@@ -19,13 +19,13 @@ from graphquilt.method.recency import ages_of
 from graphquilt.method.stamps import Losses
 from graphquilt.pipeline.common import Rows, ShardSize, Signed
 from graphquilt.pipeline.facts import Hub, Survivors
-from graphquilt.pipeline.held import Flag, Flagged, are_giants
+from graphquilt.pipeline.held import Flag, Flagged, Known, are_giants
 from graphquilt.pipeline.history import Changes, History, LastDirectory, compare_with_last_run
 from graphquilt.pipeline.imprints import Imprints, Sample
 from graphquilt.pipeline.index.directory import KeptSummaries, Mentions, patch_directory
 from graphquilt.pipeline.index.labels import LabelCodes, Labels
 from graphquilt.pipeline.index.parse import SplitKeys
-from graphquilt.pipeline.index.roll import Rolls
+from graphquilt.pipeline.index.roll import KeptKeys
 from graphquilt.pipeline.index.route import Announced, announce
 from graphquilt.pipeline.index.stamps import Erased
 from graphquilt.pipeline.index.summaries import HAS_NEW_TEST_EDGE, IS_SAMPLED
@@ -33,6 +33,7 @@ from graphquilt.pipeline.index.volunteers import Catalogues, Volunteers
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Whereabouts, can_drift
 from graphquilt.pipeline.survivors import count_survivors, find_hubs
+from graphquilt.pipeline.wanted import Wanted, answer
 from graphquilt.settings import Frozen
 
 _SURVEYED_RELATIONS = 32
@@ -81,14 +82,14 @@ def number(
     sent: Shuffle[SplitKeys],
     kept: Shuffle[KeptSummaries] | None,
     losses: Shuffle[Losses],
-    rolls: Rolls | None,
+    rolls: Shuffle[Wanted] | None,
     labels: Labels,
     codes: LabelCodes,
 ) -> Numbered:
     """Rank the shard's nodes, landmarks first, and tell each split the handles of the keys that it sent."""
     shards = layout(task.spec).shards
     last = LastDirectory.read(task)
-    rows_of_kept = rolls.last_rows if rolls else np.empty(0, np.int32)
+    rows_of_kept = KeptKeys.read(task).last_rows(task) if kept else np.empty(0, np.int32)
     found = patch_directory(task, last, sent, kept.rows if kept else None, rows_of_kept, labels, codes)
     keys, merged = found.keys, found.merged
     surveyed = np.array([labels.relations_with_edges.index(name) for name in _surveyed(labels)], np.int64)
@@ -109,7 +110,8 @@ def number(
     local = handles.make(np.arange(len(keys)), keys.types, degrees)
     has_edges, is_trained = all_degrees > 0, degrees > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
-    erased = Erased.of(task, losses.rows, labels.reach, keys.hashes(list(labels.types)))
+    hashes = keys.hashes(list(labels.types))
+    erased = Erased.of(task, losses.rows, labels.reach, hashes)
     have_old_rows = first_times <= labels.reserve.last_time
     history, changes = compare_with_last_run(
         last, last_rows, all_degrees, by_relation.relation_counts, signed, erased.nodes, have_old_rows
@@ -139,6 +141,7 @@ def number(
     tonight = Flagged.concatenated([flagged, nobody]).take(ranks[found.of_kept])
     last_ranks = np.full(len(keys) + 1, -1, np.int32)
     last_ranks[ranks[found.of_kept]] = np.arange(len(found.of_kept))
+    whereabouts = Whereabouts.of_shard(task.index, history, keys.types, has_edges)
     return Numbered(
         keys=keys,
         degrees=by_relation,
@@ -150,10 +153,10 @@ def number(
         catalogues=Catalogues.of_shard(keys.types, by_relation, labels),
         marked=flagged,
         replies=Shuffle(flagged.take(take(ranks, found.of_sent)), sent.bounds),
-        renumbered=rolls.answer(tonight) if rolls else Shuffle(Flagged.empty(), np.zeros(2, np.int64)),
+        renumbered=answer(rolls, tonight) if rolls else Shuffle(Flagged.empty(), np.zeros(2, np.int64)),
         last_ranks=Rows(last_ranks[:-1]),
         mentions=replace(found.mentions, nodes=take(ranks, found.mentions.nodes)),
-        announced=announce(task, flagged, Whereabouts.of_shard(task.index, history, keys.types, has_edges)),
+        announced=announce(task, Known.of_keys(task.spec, flagged, hashes), whereabouts),
         counts=_count(
             task, keys.types, by_relation, labels, changes, last, last_rows, int(all_degrees @ is_new), erased
         ),

@@ -66,6 +66,8 @@ class SplitEdges(Columns):
     """Those that are `lasting`."""
     fingerprints: Annotated[I64, Width(2)]
     """As many as could be sampled, were the split the whole graph, with their relations."""
+    hashes: I64
+    """Of its keys, if they are to be `Known`."""
 
 
 class SplitCounts(Counts):
@@ -100,7 +102,8 @@ def parse(task: Task) -> Parsed:
         _as_arcs(edges, len(hashes)), hashes, names, reserve, shares.limits(names)
     )
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
-    edges = replace(edges, tickets=lasting(tickets, task.spec, reserve), fingerprints=fingerprints)
+    tickets, hashes = lasting(tickets, task.spec, reserve), hashes if task.spec.keeps_cut else hashes[:0]
+    edges = replace(edges, tickets=tickets, fingerprints=fingerprints, hashes=hashes)
     counted = {origin: read}
     if erased := [rows._replace(columns=rows.erased) for rows in split if "relation" in rows.erased]:
         counted[~origin] = _read(task, listed, origin, erased)
@@ -161,7 +164,7 @@ class _Read(NamedTuple):
     keys: Shuffle[Keys]
     hashes: I64
     edges: SplitEdges
-    """As yet without tickets and fingerprints."""
+    """As yet without its last three columns."""
     ends: I64
     types: I32
     """The hashes of the edges' sources, above those of their targets, and likewise their types."""
@@ -215,7 +218,7 @@ def _read(task: Task, listed: Split, origin: int, split: list[CheckedRows]) -> _
         marks=Milestones.of(times),
         first_times=_first_times(relation_names, relations, times),
     )
-    edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, times[:0], times[:0])
+    edges = SplitEdges(sources, targets, relations, logarithms(weights, lifts), times, *[times[:0]] * 3)
     return _Read(facts, Shuffle(keys.without_hashes().shortened(), bounds), hashes, edges, ends, end_types)
 
 

@@ -10,7 +10,7 @@ from graphquilt.kernels.grouping import group, scatter, spread, take
 from graphquilt.method import handles
 from graphquilt.method.recency import UNDATED
 from graphquilt.pipeline.common import locate
-from graphquilt.pipeline.held import ArcValues, Flag, Flagged, count_holders, holders_of_slices
+from graphquilt.pipeline.held import ArcValues, Flag, Flagged, Known, count_holders, holders_of_slices
 from graphquilt.pipeline.index.distinct import Fingerprints, Shares
 from graphquilt.pipeline.index.labels import Labels, SplitLabels, codes_in
 from graphquilt.pipeline.index.parse import SplitEdges
@@ -24,18 +24,25 @@ class RoutedArcs(ArcValues):
     """The holder hears the rest of each tail from its shard."""
     head_handles: I64
     head_flags: I32
+    head_hashes: I64
+    """As in `Known`. They are zero for heads that the holder hears of from their shards."""
 
     @classmethod
-    def of(cls, task: Task, nodes: Flagged, tails: I32, heads: I32, values: ArcValues) -> "RoutedArcs":
+    def of(cls, task: Task, nodes: Known, tails: I32, heads: I32, values: ArcValues) -> "RoutedArcs":
         """The ends are rows of `nodes`."""
         numbers = handles.numbers(nodes.handles[: tails.max(initial=0) + 1])
         shards, ranks = locate(numbers, layout(task.spec).shards)
+        hashes = take(nodes.hashes, heads)
+        if task.spec.keeps_cut:
+            holders = nodes.holders(task.spec)
+            hashes *= take(np.where(nodes.has(Flag.GIANT), -1, holders), tails) != take(holders, heads)
         return cls(
             **vars(values),
             tail_shards=take(shards, tails),
             tail_ranks=take(ranks, tails),
             head_handles=take(nodes.handles, heads),
             head_flags=take(nodes.flags, heads),
+            head_hashes=hashes,
         )
 
 
@@ -55,7 +62,7 @@ def route(
     found, names = edges.fingerprints, list(own.relations)
     is_sampled = found[:, 0] <= Shares.of(task.spec, labels.rows).limits(names)[found[:, 1]]
     fingerprints = Fingerprints.sampled(found[is_sampled], names)
-    nodes = Flagged.received(replies)
+    nodes = Known.of_keys(task.spec, Flagged.received(replies), edges.hashes)
     _, codes = codes_in(labels.relations_with_edges, [names])
     ends = np.stack([edges.sources, edges.targets])
     values = ArcValues(
@@ -81,7 +88,7 @@ def holders_of_arcs(task: Task, nodes: Flagged, tails: I32, heads: I32, times: I
     return holders
 
 
-def to_holders(task: Task, nodes: Flagged, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
+def to_holders(task: Task, nodes: Known, tails: I32, heads: I32, values: ArcValues) -> Shuffle[RoutedArcs]:
     places, bounds = spread(
         holders_of_arcs(task, nodes, tails, heads, values.times), count_holders(task.spec)
     )
@@ -104,11 +111,11 @@ def _count_repeats_among_giants(nodes: Flagged, ends: I32, values: ArcValues) ->
     return ends.compress(repeats > 0, axis=1), replace(values, repeats=repeats).where(repeats > 0)
 
 
-class Announced(Flagged, Whereabouts):
+class Announced(Known, Whereabouts):
     """With local handles."""
 
 
-def announce(task: Task, own: Flagged, whereabouts: Whereabouts) -> Shuffle[Announced]:
+def announce(task: Task, own: Known, whereabouts: Whereabouts) -> Shuffle[Announced]:
     """Tell each holder which of the shard's nodes are its residents, and tell them all of the giants."""
     count = count_holders(task.spec)
     is_giant = own.has(Flag.GIANT)

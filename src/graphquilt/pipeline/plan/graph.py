@@ -112,9 +112,9 @@ def _index(
 ) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Recalled, Callable[[], Census]]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     parsed = parse()
-    identified = identify() if spec.cache else None
+    identities = identify() if spec.cache and not spec.cache.by_partition else None
     stock = take_stock() if spec.cache else None
-    kept = survey_kept(identities=identified.identities, stock=stock) if identified and stock else None
+    kept = survey_kept(identities=identities, stock=stock) if stock else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
     checked = check_stamps(new=parsed.stamps, stock=stock)
@@ -122,13 +122,13 @@ def _index(
         sent=parsed.keys,
         kept=kept.summaries if kept else None,
         losses=checked.losses,
-        rolls=identified.rolls if identified else None,
+        rolls=kept.roll if kept else None,
         labels=labels,
         codes=listed.codes,
     )
     renumbered = numbered.renumbered if kept else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
-    forwarded = forward(renumbered=renumbered, labels=labels) if renumbered else None
+    forwarded = forward(renumbered, identities if spec.keeps_cut else None, labels) if renumbered else None
     compared = excused = None
     has_times, has_new_erasures = spec.snapshot.has_times, spec.snapshot.has_new_erasures
     if has_times or has_new_erasures:
