@@ -25,8 +25,8 @@ State: TypeAlias = Literal["running", "published", "held", "refused", "failed", 
 
 CENSUS_STEP: Final = "census"
 """The step that counts the graph. It has one task, whose facts are a `Census`."""
-PUBLISHING_STEPS: Final = ("publish", "write_directory")
-"""They write nearly all the bytes that a run publishes, in this order."""
+PUBLISHING_STEPS: Final = ("publish", "write_queries", "write_directory")
+"""They write nearly all the bytes that a run publishes."""
 SPACE_PREFIX: Final = "run-"
 _CHECKSUM_DIGITS: Final = 16
 
@@ -512,6 +512,8 @@ class RunRecord(Frozen):
 
     def space_of(self, step: str) -> str:
         """Each step has its own space, so freeing its scratch cannot delete an equal blob of another step."""
+        if step == "write_queries":  # It has no scratch, and stores of 0.6 open no other space to readers.
+            step = "publish"
         draft = self.drafts_given_up if step in PUBLISHING_STEPS else 0
         return f"{self.work_space}-{step}" + (f"-{draft}" if draft else "")
 

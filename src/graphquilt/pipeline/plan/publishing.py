@@ -18,7 +18,7 @@ from graphquilt.pipeline.publish.rivals import Ranked, rank_targets
 from graphquilt.pipeline.publish.scoring import score
 from graphquilt.pipeline.publish.turning import turn_back
 from graphquilt.pipeline.publish.unsold import hear_judges
-from graphquilt.pipeline.publish.vectors import publish, write_directory
+from graphquilt.pipeline.publish.vectors import publish, write_directory, write_queries
 
 
 class Examined(NamedTuple):
@@ -100,13 +100,14 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         cells=ranked.cells,
         turn=turn,
         recent=described.popularity,
-        leanings=embedded.leanings,
-        addresses=addresses,
         drift=last_night.drift if last_night else None,
         judges=judges,
         ranking=ranking,
         labels=labels,
     )
+    queries = None
+    if embedded.leanings:
+        queries = write_queries(finished, ranked.placed, ranked.cells, turn, embedded.leanings, addresses)
     directory = write_directory(
         listings=ranked.listings,
         owners=introduced.owners,
@@ -131,7 +132,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         degrees=every(directory.degrees),
         signatures=every(directory.signatures),
         stamps=every(checked.stamps),
-        queries=every(published.queries),
+        queries=every(queries) if queries else None,
         memories=every(embedded.memory),
         memory_rows=every(published.memory_rows),
         turn=turn,

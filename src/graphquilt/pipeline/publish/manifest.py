@@ -40,7 +40,7 @@ def write_manifest(
     degrees: Sequence[BlobRef],
     signatures: Sequence[BlobRef],
     stamps: Sequence[BlobRef],
-    queries: Sequence[BlobRef | None],
+    queries: Sequence[BlobRef] | None,
     memories: Sequence[BlobRef],
     memory_rows: Sequence[BlobRef],
     turn: Turn | None,
@@ -72,7 +72,7 @@ def write_manifest(
             nodes=nodes[at],
             cell_lists=lists,
             vectors=vectors[at],
-            queries=queries[at],
+            queries=queries[at] if queries else None,
             memory=memories[at],
             memory_rows=memory_rows[at],
         )

@@ -40,7 +40,6 @@ from graphquilt.storage.formats import SIGNATURES
 class Published(Outputs):
     nodes: Kept[BlobRef]
     vectors: Kept[BlobRef]
-    queries: Kept[BlobRef | None]
     memory_rows: Kept[BlobRef]
     likeness: Likeness
     damage: Damage
@@ -57,14 +56,12 @@ def publish(
     cells: Cells,
     turn: Turn | None,
     recent: Popularity,
-    leanings: OwnLeanings | None,
-    addresses: Lookup[Addresses],
     drift: DriftSample | None,
     judges: Judges,
     ranking: Ranking,
     labels: Labels,
 ) -> Published:
-    """Write the partition's vectors in search cells, with their keys, degrees, popularity and queries."""
+    """Write the partition's vectors in search cells, with their keys, degrees and popularity."""
     embedding = placed.among(task, finished.part(task.index).read())
     codes = embedding.codes.copy()
     popularity = recent.at(ranking.half_life_days, own.degrees)
@@ -90,23 +87,33 @@ def publish(
         len(labels.types),
         unsold,
     )
-
-    queries = None
-    if leanings:
-        turned = leanings.queries(embedding.codes, leanings.fetch(task, embedding.codes, addresses, finished))
-        if turn:
-            turn.apply(turned, has_edges)
-        turned = turned.take(cells.order, axis=0)
-        queries = task.blobs.put_table(task.space, turned, task.index)
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
-        queries=queries,
         memory_rows=Lookup.write(task, Rows(cells.order)).parts[0],
         likeness=likeness,
         damage=Damage.of(task, embedding, turn, has_edges, part.codes, inverse(cells.order)),
         tried=Lookup.write(task.writing(SCRATCH), tried),
     )
+
+
+@step("publish", per="partition")
+def write_queries(
+    task: Task,
+    finished: Lookup[Embedding],
+    placed: Placed,
+    cells: Cells,
+    turn: Turn | None,
+    leanings: OwnLeanings,
+    addresses: Lookup[Addresses],
+) -> Kept[BlobRef]:
+    """Write each node's query, in the row of its vector. This fills the wait for the ranking."""
+    codes = placed.among(task, finished.part(task.index).read()).codes
+    queries = leanings.queries(codes, leanings.fetch(task, codes, addresses, finished))
+    queries = queries.take(cells.order, axis=0)
+    if turn:
+        turn.apply(queries, has_edges=np.arange(len(queries)) < cells.bounds[-1])
+    return task.blobs.put_table(task.space, queries, task.index)
 
 
 class Listed(Outputs):
