@@ -2,6 +2,7 @@
 
 import pytest
 
+from graphquilt.dataflow.excerpts import column
 from graphquilt.dataflow.tasks import Result
 from graphquilt.driver.requests import RESULTS_PER_PAGE, read_step_index, write_step_index
 from graphquilt.errors import BlobLostError
@@ -18,8 +19,10 @@ RESULTS = [
 def test_a_long_step_index_comes_back_in_order_with_the_outputs_that_were_asked_for(tmp_path):
     blobs = FolderBlobs(tmp_path)
     step_index, *_ = write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)
-    assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS
-    assert read_step_index(blobs, step_index, ["b"]) == [Result(blobs={"b": r.blobs["b"]}) for r in RESULTS]
+    assert list(read_step_index(blobs, step_index, OUTPUTS)) == RESULTS
+    only_b = read_step_index(blobs, step_index, ["b"])
+    assert list(only_b) == [Result(blobs={"b": r.blobs["b"]}) for r in RESULTS]
+    assert column(only_b, "b") == column(RESULTS, "b")
 
 
 def test_a_lost_page_is_reported_as_the_step_index_and_is_restored_with_it(tmp_path):
@@ -30,4 +33,4 @@ def test_a_lost_page_is_reported_as_the_step_index_and_is_restored_with_it(tmp_p
         read_step_index(blobs, step_index, OUTPUTS)
     assert list(lost.value.digests) == [step_index.digest]
     assert write_step_index(blobs, "step_indexes", RESULTS, OUTPUTS)[0] == step_index
-    assert read_step_index(blobs, step_index, OUTPUTS) == RESULTS
+    assert list(read_step_index(blobs, step_index, OUTPUTS)) == RESULTS

@@ -1,7 +1,8 @@
 """Turning what a step returns into a `Result`, and results back into what a step takes."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import (
     Annotated,
     Any,
@@ -17,6 +18,7 @@ from typing import (
 from pydantic_core import from_json
 
 from graphquilt.dataflow import transport
+from graphquilt.dataflow.excerpts import column
 from graphquilt.dataflow.tasks import Facts, Replan, Result, Task
 from graphquilt.dataflow.transport import Lookup, Parcel, Runs, Shuffle
 from graphquilt.kernels.columns import Columns
@@ -142,32 +144,35 @@ def _write(task: Task, value: object, *, is_stashed: bool) -> BlobRef:
 
 def load(task: Task, field: Field, results: Sequence[Result]) -> Any:
     """One value, made of this output of all the results. Only columns can be made of more than one."""
-    if not is_a(field.kind, Columns, Shuffle, Parcel, Lookup):
-        [value] = load_each(task, field, results)
-        return value
-    refs = [result.blobs[field.name] for result in results]
+    if is_a(field.kind, Columns, Shuffle, Parcel, Lookup):
+        return _joining(task, field)(column(results, field.name))
+    [value] = load_each(task, field, results)
+    return value
+
+
+def _joining(task: Task, field: Field) -> Callable[[Sequence[BlobRef]], Any]:
     if is_a(field.kind, Shuffle, Parcel):
-        return transport.Inbox(task).expect(field.kind, refs)
+        return lambda refs: transport.Inbox(task).expect(field.kind, refs)
     if is_a(field.kind, Lookup):
-        return Lookup(task.blobs, refs, get_args(field.kind)[0])
-    return field.kind.deferred(lambda: transport.read_columns(task.blobs, field.kind, refs))
+        return lambda refs: Lookup(task.blobs, refs, get_args(field.kind)[0])
+    return lambda refs: field.kind.deferred(partial(transport.read_columns, task.blobs, field.kind, refs))
 
 
 def load_each(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
     """This output of each result, apart."""
     if is_a(field.kind, Frozen):
         return [field.kind.model_validate(each) for each in as_json(task, field, results)]
+    refs = column(results, field.name)
     if is_a(field.kind, BlobRef):
-        return [result.blobs.get(field.name) for result in results]
-    refs = [result.blobs[field.name] for result in results]
+        return list(refs)
     if is_a(field.kind, Runs):
         return [Runs(task.blobs, get_args(field.kind)[0], ref) for ref in refs]
-    return [load(task, field, [result]) for result in results]
+    return list(map(_joining(task, field), zip(refs)))
 
 
-def as_json(task: Task, field: Field, results: Sequence[Result]) -> list[Any]:
+def as_json(task: Task, field: Field, results: Sequence[Result]) -> Sequence[Any]:
     """The facts or the document of each result, as plain values."""
+    values = column(results, field.blob)
     if is_a(field.kind, Facts):
-        return [result.facts for result in results]
-    documents = task.blobs.read_sections([(result.blobs[field.name], 0) for result in results])
-    return [from_json(bytes(document)) for document in documents]
+        return values
+    return [from_json(bytes(each)) for each in task.blobs.read_sections([(ref, 0) for ref in values])]

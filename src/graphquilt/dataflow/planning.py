@@ -31,6 +31,7 @@ from typing import (
 )
 
 from graphquilt.dataflow import outputs, transport
+from graphquilt.dataflow.excerpts import column
 from graphquilt.dataflow.outputs import Field, Outputs, Refused, is_a
 from graphquilt.dataflow.tasks import PARTITION_STEP, Output, Replan, Result, Stage, Step, Task
 from graphquilt.dataflow.transport import Lookup, Parcel, Runs, Shuffle
@@ -75,7 +76,7 @@ class Placeholder:
             return outputs.load(task, self.field, [task.own[self.call.name]])
         results = task.every[self.call.name]
         if is_a(self.field.kind, Shuffle, Parcel):
-            return inbox.expect(self.field.kind, [each.blobs[self.field.name] for each in results])
+            return inbox.expect(self.field.kind, column(results, self.field.name))
         if task.broadcast and not is_a(self.field.kind, Lookup):
             task = replace(task, blobs=task.broadcast)
         if self.reading == "joined":

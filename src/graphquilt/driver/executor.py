@@ -7,7 +7,7 @@ import os
 import resource
 import time
 import weakref
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from operator import itemgetter
@@ -142,14 +142,14 @@ class _TimedBlobs:
             total += self.clocks.now() - before
 
 
-class _EveryResult(dict[str, list[Result]]):
+class _EveryResult(dict[str, Sequence[Result]]):
     """Reads a step index when it is asked for. Some are needed only to make a stashed input again."""
 
-    def __init__(self, inline: dict[str, list[Result]], look_up: Callable[[str], list[Result]]) -> None:
+    def __init__(self, inline: dict[str, list[Result]], look_up: Callable[[str], Sequence[Result]]) -> None:
         super().__init__(inline)
         self._look_up = look_up
 
-    def __missing__(self, source: str) -> list[Result]:
+    def __missing__(self, source: str) -> Sequence[Result]:
         return self._look_up(source)
 
 
@@ -241,7 +241,7 @@ class Executor:
         if step.saved and not self._permits.allow(request.work_space, number):
             raise UnavailableError(f"waiting for the driver to permit the training of partition {number}")
 
-        def look_up(source: str) -> list[Result]:
+        def look_up(source: str) -> Sequence[Result]:
             outputs = tuple(output for name, output in step.reads_all if name == source)
             return self._step_index(request.step_indexes[source], outputs)
 

@@ -13,6 +13,7 @@ from typing import Annotated, Any, Final, Literal, TypeAlias
 from pydantic import BeforeValidator, TypeAdapter, ValidationError
 from pydantic_core import from_json, to_json
 
+from graphquilt.dataflow.excerpts import Excerpts, column
 from graphquilt.dataflow.tasks import Result, RunSpec
 from graphquilt.engines import Report
 from graphquilt.errors import (
@@ -173,8 +174,7 @@ def write_step_index(
 
     def sections(page: int) -> list[bytes]:
         some = results[page * RESULTS_PER_PAGE : (page + 1) * RESULTS_PER_PAGE]
-        columns = ([r.facts if name is None else r.blobs.get(name) for r in some] for name in outputs)
-        return [zlib.compress(to_json(column), 1) for column in columns]
+        return [zlib.compress(to_json(column(some, name)), 1) for name in outputs]
 
     pages = range(1, -(-len(results) // RESULTS_PER_PAGE))
     with ThreadPoolExecutor(_PAGES_AT_ONCE) as pool:
@@ -183,7 +183,7 @@ def write_step_index(
     return [blobs.put_sections(space, [*sections(0), contents.model_dump_json().encode()]), *others]
 
 
-def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | None]) -> list[Result]:
+def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | None]) -> Sequence[Result]:
     """The step's results, with nothing in them but these outputs."""
     [last_section] = blobs.read_sections([(step_index, step_index.count - 1)])
     contents = _Contents.model_validate_json(bytes(last_section))
@@ -193,13 +193,9 @@ def read_step_index(blobs: Blobs, step_index: BlobRef, outputs: Sequence[str | N
         sections = blobs.read_sections(wanted)
     except BlobMissedError as error:  # The driver knows only the first page, and writes them all again.
         raise BlobLostError([step_index.digest]) from error
-    columns = [
-        [value for section in sections[at : at + len(pages)] for value in from_json(zlib.decompress(section))]
-        for at in range(0, len(sections), len(pages))
-    ]
-    return [_result(dict(zip(outputs, row, strict=True))) for row in zip(*columns, strict=True)]
-
-
-def _result(values: dict[str | None, Any]) -> Result:
-    blobs = {name: ref for name, ref in values.items() if name and ref}
-    return Result(blobs=blobs, facts=values.get(None, {}))
+    columns = {}
+    for at, name in enumerate(outputs):
+        its = sections[at * len(pages) : (at + 1) * len(pages)]
+        values = [value for section in its for value in from_json(zlib.decompress(section))]
+        columns[name] = [ref and BlobRef._make(ref) for ref in values] if name else values
+    return Excerpts(columns)
