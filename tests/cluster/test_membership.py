@@ -249,7 +249,9 @@ def test_a_new_catalog_is_founded_only_on_request(members: LocalCluster) -> None
     assert_whole(members, set())
 
 
-@pytest.mark.parametrize("disk", ["a copy", "the folder itself", "the folder, once the log has moved on"])
+@pytest.mark.parametrize(
+    "disk", ["a copy", "the folder itself", "the folder, once the log has moved on", "outrun"]
+)
 def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     members: LocalCluster, disk: str
 ) -> None:
@@ -274,6 +276,10 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
 
     if "moved on" in disk:
         make_leader(members, B)
+    if disk == "outrun":  # It makes more commits than it has lost.
+        with connect(members, A) as catalog:
+            for _ in range(10):
+                catalog.commit(expect={})
     members.kill(A)
     shutil.rmtree(mine)
     later.rename(mine)

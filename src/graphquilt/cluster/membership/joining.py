@@ -48,8 +48,9 @@ class Joining:
     def prepare(self, witnessed: Sequence[Mark]) -> str | None:
         """What it must wait for, unless it may go on. `witnessed` has the marks of its earlier disks."""
         own = self._disk.own_mark()
-        if (slot := self._disk.slot()) and not (own and any(mark.follows(own) for mark in witnessed)):
-            self._disk.keep(slot)  # It may be later than a catalog that went back with all its witnesses.
+        if (slot := self._disk.slot()) and not (own and any(mark.head == own.head for mark in witnessed)):
+            # A higher head proves nothing: the catalog and all its witnesses may have gone back, and on.
+            self._disk.keep(slot)
         self._serial = 1 + max((mark.serial for mark in witnessed), default=0)
         try:
             if not self._leader.awaited():
