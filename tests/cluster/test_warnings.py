@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -11,10 +12,15 @@ import pytest
 from typer.testing import CliRunner
 
 from graphquilt.cli import app
+from graphquilt.cluster import reports
 from graphquilt.cluster.health import cluster_status, concerns
 from graphquilt.cluster.reports import NodeReport
+from graphquilt.errors import UnavailableError
 from graphquilt.home import Home, Port, authority
+from graphquilt.home.clients import Clients
 from graphquilt.home.setup import create_reader
+from graphquilt.runs.ledger import SHORT, Ledger
+from graphquilt.storage.catalog import Catalog
 from tests.local_cluster import LocalCluster
 
 
@@ -66,6 +72,29 @@ def test_a_member_that_etcd_lists_and_that_cannot_vote_is_named(idle_cluster: Lo
         answers[last] = report(last).model_copy(update={"waiting": {"catalog": "its volume"}})
     (warning,) = concerns(idle_cluster.home, answers, None)
     assert warning.startswith(f"the catalog has no vote from {last}:")
+
+
+@pytest.mark.parametrize("catalog", ["slow", "silent"])
+def test_no_warning_of_the_catalogs_is_left_out_in_silence(
+    idle_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, catalog: str
+) -> None:
+    answers = {name: report(name) for name in idle_cluster.names("catalog")}
+
+    def connect(*_: object) -> Catalog:
+        time.sleep(3 * (catalog == "slow"))
+        return Home(tmp_path / "folder").catalog()
+
+    def refuse(*_: object) -> None:
+        raise UnavailableError("no quorum")
+
+    with closing(Home(tmp_path / "folder").catalog()) as stand_in:
+        stand_in.commit(expect={}, put={SHORT: b"7"})
+    monkeypatch.setattr(reports, "ask_addresses", lambda *_: answers)
+    monkeypatch.setattr(Clients, "catalog", connect)
+    if catalog == "silent":
+        monkeypatch.setattr(Ledger, "failing_workers", refuse)
+    (warning,) = cluster_status(idle_cluster.home).warnings
+    assert warning.startswith("7 blob(s) lack a copy" if catalog == "slow" else "the catalog did not answer")
 
 
 @pytest.mark.parametrize(("members", "stores"), [(3, "m[1-3]"), (3, "s[1-3]"), (4, "m[1-3]")])

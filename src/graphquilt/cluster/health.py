@@ -4,7 +4,7 @@ import threading
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from typing import Final
 
@@ -21,7 +21,8 @@ from graphquilt.storage.catalog import value_of
 from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from graphquilt.storage.grouping import grouped
 
-_LEADER_SECONDS = 2.0
+_CATALOG_SECONDS: Final = 15.0
+"""For a catalog that seems to have a quorum. It takes a dozen reads to tell us all."""
 _CUT_OFF_SECONDS: Final = 30.0
 """A link counts as broken after this long. A shorter silence may be a restart or a burst of load."""
 RENEWAL_NOTICE: Final = timedelta(days=90)
@@ -80,6 +81,7 @@ class _CatalogView:
     unreadable_runs: list[str] = field(default_factory=list)
     kept_versions: dict[str, str] = field(default_factory=dict)
     """The code version of each queued run that has a saved partition, by its ID."""
+    is_whole: bool = False
 
 
 def cluster_status(home: Home) -> ClusterStatus:
@@ -90,8 +92,11 @@ def cluster_status(home: Home) -> ClusterStatus:
     answers = {name: report for name, report in heard.items() if report.name == name}
     serving = {name for name, report in answers.items() if "catalog" not in report.waiting}
     gateways = [node for node in home.require_cluster().gateways if node.name in serving]
-    known = _ask_catalog(home, gateways) if gateways else _CatalogView()
+    has_quorum = len(gateways) >= home.require_cluster().quorum
+    known = _ask_catalog(home, gateways) if has_quorum else _CatalogView()
     warnings = list(concerns(home, heard, known.identity))
+    if has_quorum and not known.is_whole:
+        warnings.append("the catalog did not answer in time, so the leader and some warnings may be missing")
     if known.short_of_copies:
         warnings.append(
             f"{known.short_of_copies:,} blob(s) lack a copy that cannot be made, so fewer lost disks would "
@@ -166,11 +171,12 @@ def _ask_catalog(home: Home, gateways: Sequence[Node]) -> _CatalogView:
             view.kept_versions = {
                 run.id: run.code_version for run in ledger.queue() if ledger.keeps_its_version(run)
             }
+            view.is_whole = True
 
     reader = threading.Thread(target=read, daemon=True)
     reader.start()
-    reader.join(_LEADER_SECONDS)
-    return view
+    reader.join(_CATALOG_SECONDS)
+    return replace(view)
 
 
 def _doubts_of_copies(home: Home, answers: Mapping[str, NodeReport], known: _CatalogView) -> Iterator[str]:
