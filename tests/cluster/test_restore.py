@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 from graphquilt.cluster import processes
@@ -18,6 +19,8 @@ from graphquilt.cluster.reports import NodeReport
 from graphquilt.cluster.restore import _next_epoch, _Steps, found, restore
 from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import Home, Port
+from graphquilt.inputs.erased import Erased
+from graphquilt.runs import erasures
 from graphquilt.runs.ledger import Ledger
 from graphquilt.runs.patience import patiently
 from graphquilt.runs.retention import _sweep_orphans
@@ -75,6 +78,24 @@ def test_a_backup_brings_back_every_key_in_order_and_the_readers_holds_but_no_le
         ]
         assert (client.renew(reader), client.renew(leader), client.get("leader")) == (True, False, None)
         assert list(client.scan("holds/")) == [f"holds/a/{reader}"]
+
+
+def test_a_restored_catalog_has_the_later_erasures_from_its_first_answer(
+    catalog: LocalCluster, tmp_path: Path
+) -> None:
+    """The command may be killed at any moment, so nothing here follows the restore itself."""
+    members = catalog.names("catalog")
+    with closing(catalog.home.catalog()) as client, closing(catalog.home.blobs()) as blobs:
+        patiently(lambda: erasures.add(client, blobs, "shopper", pa.array([6])), 120)
+        back_up(catalog.home, file := tmp_path / "backup")
+        erased = patiently(lambda: erasures.add(client, blobs, "shopper", pa.array([7])), 120)
+    catalog.kill(*members)
+    for name in members:
+        catalog.wipe(name)
+    start(catalog, *members)
+    go_on(catalog, file)
+    with closing(catalog.home.catalog()) as client, closing(catalog.home.blobs()) as blobs:
+        assert patiently(lambda: Erased.read(client, blobs), 120).erasures == erased.erasures
 
 
 def test_a_restore_drops_a_confirmed_commit_only_if_it_is_told_to(

@@ -194,6 +194,7 @@ def adopt(
         raise UsageError(f"there is no home at {home.location}")
     with closing(home.catalog(start_over=True)) as catalog, closing(home.blobs()) as blobs:
         missed = blobs.adopt()
+        carry_erasures_over(home)  # At once, since a night can be made from now on.
         sweep = sweeper(ledger := Ledger(catalog), blobs)
         unknown = unknown_spaces(ledger, blobs)
         if delete_unknown:
@@ -208,7 +209,6 @@ def adopt(
                 )
         else:
             preserve(ledger, blobs)  # Now, so that it covers none of the runs to come.
-    carry_erasures_over(home)
     if unknown:
         fate = "were deleted" if delete_unknown else "are kept, and `--delete-unknown` would delete them"
         echo(f"{len(unknown)} space(s) that this catalog does not know {fate}: {', '.join(unknown[:3])}, ...")

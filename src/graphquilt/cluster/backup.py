@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
-from typing import Final, Literal, NamedTuple, Self
+from typing import TYPE_CHECKING, Final, Literal, NamedTuple, Self
 
 from pydantic import ValidationError, model_validator
 
@@ -38,6 +38,9 @@ from graphquilt.storage.catalog.ownership import IDENTITY_KEY, Epoch
 from graphquilt.storage.catalog.versions import FORMAT, FORMAT_KEY, MENDED, require_format
 from graphquilt.storage.durable import replace_file
 from graphquilt.storage.grouping import grouped
+
+if TYPE_CHECKING:
+    from graphquilt.storage.blobs import Blobs
 
 _PAGE: Final = 1000
 _PAGE_SECONDS: Final = 20
@@ -182,6 +185,14 @@ class Backup(Frozen):
         is_the_same = self.unleased() == latest.unleased()
         return merged if is_the_same else merged._with(settled(self._plain(), latest._plain()))
 
+    def with_erasures_on(self, blobs: "Blobs") -> Self:
+        """The stores have the whole list of erased nodes, even if every member's disk is lost."""
+        from graphquilt.inputs.erased import ERASED  # A supervisor must stay light.
+        from graphquilt.runs.erasures import gathered_for
+
+        _, put = gathered_for(blobs, self._plain(ERASED))
+        return self._with(put)
+
     def with_readers_of(self, folders: Iterable["Backup"]) -> Self:
         """Holds are not chained, so after a fork any folder of the epoch may have one that we lack.
 
@@ -221,8 +232,8 @@ class Backup(Frozen):
 
         return self._with(in_doubt(self._plain()))
 
-    def _plain(self) -> dict[str, bytes]:
-        found = self.values("exports/", "outputs/", "runs/", "line/").items()
+    def _plain(self, *prefixes: str) -> dict[str, bytes]:
+        found = self.values(*prefixes or ("exports/", "outputs/", "runs/", "line/")).items()
         return {name.decode(): b64decode(value) for name, value in found}
 
     def _with(self, put: dict[str, bytes]) -> Self:

@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -28,7 +29,7 @@ from graphquilt.errors import RefusedError, UnavailableError, UsageError
 from graphquilt.home import ClusterDescription, Home, Node, Port
 from graphquilt.storage.catalog.etcd import FORMING
 from graphquilt.storage.catalog.holds import FREED, space_key
-from graphquilt.storage.catalog.ownership import Epoch
+from graphquilt.storage.catalog.ownership import Epoch, WrongOwnerError
 
 _STEP_SECONDS: Final = 600
 _HALTING_SECONDS: Final = 5
@@ -76,7 +77,7 @@ def restore(
             chosen = chosen.in_our_format()
         chosen = chosen.with_holds_of(best.with_readers_of(folders.values()) if best else Backup())
         if accept_loss:
-            chosen = chosen.with_writers_in_doubt()
+            chosen = _with_later_erasures(home, chosen.with_writers_in_doubt(), answers)
         if is_a_copy:
             chosen = chosen.with_exports_left_to_clients()
         steps.enter(epoch, chosen.with_owner_of(best if "sound" in disks else None))
@@ -86,6 +87,18 @@ def restore(
         with suppress(UnavailableError):  # A rollback to such a run is refused in any case.
             _retire_deleted_runs(home, best, say)
     return epoch
+
+
+def _with_later_erasures(home: Home, chosen: Backup, answers: Mapping[str, NodeReport]) -> Backup:
+    """No reader may ever see the catalog without them. The stores take writes only in their own epoch."""
+    stamps = (report.store_catalog for report in answers.values() if report.store_catalog)
+    ours = Counter(stamp for stamp in stamps if Epoch.parse(stamp).catalog == chosen.epoch.catalog)
+    # The command asks again once the catalog runs, and tells of any doubt that is left then.
+    with suppress(UnavailableError, WrongOwnerError):
+        for identity, _ in ours.most_common(1):
+            with closing(home.blobs(catalog_identity=partial(str, identity))) as blobs:
+                return chosen.with_erasures_on(blobs)
+    return chosen
 
 
 def is_needed(home: Home, answers: Mapping[str, NodeReport]) -> bool:

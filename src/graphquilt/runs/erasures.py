@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from graphquilt.errors import BlobLostError, BlobMissedError, UnavailableError
 from graphquilt.inputs.erased import (
+    ERASED,
     LAST,
     OF_0_6,
     Described,
@@ -66,15 +67,14 @@ def moved(catalog: Catalog, blobs: Blobs, known: Erased | None = None) -> Erased
 
 def _replace(catalog: Catalog, blobs: Blobs, before: Erased, after: Erased) -> bool:
     new = [each.blob for each in after.segments if each not in before.segments]
-    return _commit(catalog, blobs, before.fence, new, after)
+    return catalog.commit(expect=before.fence, put=_secured(blobs, new, after)) is not None
 
 
-def _commit(
-    catalog: Catalog, blobs: Blobs, fence: dict[str, int], new: list[BlobRef], erased: Erased
-) -> bool:
+def _secured(blobs: Blobs, new: list[BlobRef], erased: Erased) -> dict[str, bytes]:
+    """The key that names this list, once its `new` segments have their copies."""
     if blobs.secure(new):
         raise UnavailableError("a store lost the list of erased nodes as it was written: repeat this")
-    return catalog.commit(expect=fence, put={LAST: _head_of(erased)}) is not None
+    return {LAST: _head_of(erased)}
 
 
 def _head_of(erased: Erased) -> bytes:
@@ -180,18 +180,26 @@ def _readable(blobs: Blobs, segments: Iterable[BlobRef]) -> Iterator[Erased]:
 def gather(catalog: Catalog, blobs: Blobs, others: Sequence[Erased] = ()) -> Gathered:
     """Give a catalog that has begun anew, or has gone back, the erasures that it lacks."""
     while True:
-        last = catalog.get(LAST)
-        try:
-            found = gathered(blobs, Erased.read(catalog, blobs), others)
-        except ListLostError:  # It may name segments that have been merged since, which nobody repairs.
-            found = gathered(blobs, Erased(), others)
-            if not (last and found.erased.count_at(Head.of(last.value).digest)):
-                raise
-        new = [each.blob for each in found.erased.segments]
-        if set(new) <= set(Head.of(last.value if last else None).segments):
+        keys = catalog.scan(ERASED)
+        found, put = gathered_for(blobs, {key: entry.value for key, entry in keys.items()}, others)
+        fence = {LAST: keys[LAST].revision if LAST in keys else ABSENT}
+        if not put or catalog.commit(expect=fence, put=put) is not None:
             return found
-        if _commit(catalog, blobs, {LAST: last.revision if last else ABSENT}, new, found.erased):
-            return found
+
+
+def gathered_for(
+    blobs: Blobs, values: Mapping[str, bytes], others: Sequence[Erased] = ()
+) -> tuple[Gathered, dict[str, bytes]]:
+    """The whole list for a catalog with these keys, which need not run, and what to put there."""
+    head = Head.of(values.get(LAST))
+    try:
+        found = gathered(blobs, _in_keys(blobs, values), others)
+    except ListLostError:  # It may name segments that have been merged since, and that nothing else needed.
+        found = gathered(blobs, Erased(), others)
+        if not found.erased.count_at(head.digest):
+            raise
+    new = [each.blob for each in found.erased.segments]
+    return found, {} if set(new) <= set(head.segments) else _secured(blobs, new, found.erased)
 
 
 def carried_over(
