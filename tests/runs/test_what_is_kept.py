@@ -6,6 +6,7 @@ import errno
 import os
 from unittest.mock import Mock
 
+import pyarrow as pa
 import pytest
 
 import graphquilt
@@ -13,8 +14,8 @@ from graphquilt.errors import GraphquiltError, UsageError
 from graphquilt.home import Home
 from graphquilt.pin import connected
 from graphquilt.published.format import Manifest
-from graphquilt.runs import backups, receipt_batches, step_audits
-from graphquilt.runs.copies import Inventory, awaited_blobs
+from graphquilt.runs import backups, erasures, receipt_batches, step_audits
+from graphquilt.runs.copies import Inventory, awaited_blobs, verify
 from graphquilt.runs.ledger import line_key
 from graphquilt.runs.records import Line
 from graphquilt.runs.steps import Steps
@@ -139,6 +140,26 @@ def test_a_nights_lists_are_verified_and_repaired(tmp_path, name):
     for words in (), ("--run", "second"):
         with pytest.raises(GraphquiltError, match="not sound"):
             command(shop.home, "verify", *words)
+
+
+def test_an_unfinished_nights_list_of_files_is_verified_and_repaired(nights):
+    known_files = nights.submit("a").spec.snapshot.known_files
+    assert known_files in Inventory(nights.ledger, nights.blobs).refs(with_caches=False)
+    nights.blobs.delete([known_files])
+    assert len(verify(nights.ledger, nights.blobs, nights.ledger.run("a")).problems) == 1
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_a_merged_segment_is_repaired_while_a_night_names_it(nights, is_complete):
+    catalog, blobs = nights.ledger.catalog, nights.blobs
+    [first] = erasures.add(catalog, blobs, "a", pa.array([0])).segments
+    run = nights.submit("a")
+    for id in range(1, 9):
+        merged = erasures.add(catalog, blobs, "a", pa.array([id]))
+    assert first not in merged.segments
+    if is_complete:  # Its steps read its splits again.
+        nights.complete(run)
+    assert first.blob in Inventory(nights.ledger, blobs).refs(with_caches=False)
 
 
 def test_the_steps_that_a_rollback_returned_to_outlast_the_next_step(tmp_path):

@@ -20,7 +20,6 @@ from graphquilt.driver.recorder import Deadlines, End, EndedError, Recorder
 from graphquilt.driver.schedule import Retraction, Schedule
 from graphquilt.errors import BlobLostError, GraphquiltError, UnavailableError, describe, tells_of_a_full_disk
 from graphquilt.runs import caches, promotion, sharing
-from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.fitting import check_fit
 from graphquilt.runs.patience import GIVE_UP_SECONDS, patiently
 from graphquilt.runs.pipeline_loader import load_pipeline
@@ -165,8 +164,6 @@ class Driver:
         if ending.manifest and (measured := self._fleet.health.speeds.end_night()) != speeds:
             with suppress(UnavailableError):
                 self._fleet.ledger.remember_speeds(measured, self._fleet.term.fence)
-        if ending.manifest:
-            self._patiently(self._repair_lists)
         has_room = not self._run.spec.settings.low_disk and self._waits_for_room < LOOKS_FOR_ROOM
         leaves_cache = ending.manifest and has_room
         return ending._replace(cache=self._patiently(self._leave_cache)) if leaves_cache else ending
@@ -183,12 +180,6 @@ class Driver:
     def _with_cache(self, spec: RunSpec) -> RunSpec:
         run = self._run.changed(spec=spec, code_version=self._fleet.code_version)
         return self._patiently(partial(caches.offered_to, run, self._fleet.ledger, self._fleet.blobs))
-
-    def _repair_lists(self) -> None:
-        """No task needs them, so nobody has repaired them since the snapshot. From now on the steps do."""
-        blobs, lists = self._fleet.blobs, sharing.lists_in(self._run.spec.snapshot)
-        if short := lists and short_of_copies(blobs, lists, quick=True):
-            blobs.repair(short, deep=False, patient=False)
 
     def _leave_cache(self) -> BlobRef | None:
         assert self._schedule is not None

@@ -276,6 +276,15 @@ def _refusing_without_it() -> Iterator[None]:
         ) from error
 
 
+def segments_of(blobs: Blobs, pinned: BlobRef) -> list[BlobRef]:
+    """Those that a snapshot's list names. The home's own list may have merged them since."""
+    return [each.blob for each in _read_pinned(blobs, pinned).segments]
+
+
+def _read_pinned(blobs: Blobs, pinned: BlobRef) -> Erased:
+    return Erased.model_validate_json(bytes(blobs.read_sections([(pinned, 0)])[0]))
+
+
 class Pinned(NamedTuple):
     """The list as part of a snapshot."""
 
@@ -287,7 +296,7 @@ class Pinned(NamedTuple):
     def read(self, blobs: Blobs) -> tuple[Erased, Erased]:
         """All the erasures, and the new ones. A process keeps the last that it has read."""
         if (found := _last_read.get(key := (self.digest, self.before))) is None:
-            erased = Erased.model_validate_json(bytes(blobs.read_sections([(self.blob, 0)])[0]))
+            erased = _read_pinned(blobs, self.blob)
             if not erased.segments:
                 erased = Erased.of_records(each.model_dump_json().encode() for each in erased.erasures)
             _last_read.clear()

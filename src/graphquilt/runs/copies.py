@@ -15,7 +15,7 @@ from typing import Final, NamedTuple, cast
 
 from graphquilt.dataflow.tasks import Replan
 from graphquilt.errors import BlobMissedError, GraphquiltError, UsageError
-from graphquilt.inputs.erased import LAST, Head
+from graphquilt.inputs.erased import LAST, Head, segments_of
 from graphquilt.inputs.snapshot import snapshot_blobs
 from graphquilt.inputs.splits import Snapshot
 from graphquilt.inputs.stored import StoredGraphs, is_confirmation
@@ -135,7 +135,7 @@ def _kept_snapshot(blobs: Blobs, run: RunRecord) -> list[BlobRef]:
     if not _keeps(run, snapshot):
         return []
     try:
-        return snapshot_blobs(blobs, snapshot)
+        return list(dict.fromkeys(snapshot_blobs(blobs, snapshot) + sharing.lists_in(snapshot)))
     except BlobMissedError:
         return [snapshot.listing]
 
@@ -414,12 +414,13 @@ class Inventory:
             else:
                 refs += listed(run.space, partial(self._ledger.kept, run))
                 refs += listed(run.manifest, partial(sharing.named_by_manifest, self._blobs, run))
+            snapshot = run.spec.snapshot
             if run.has_snapshot:
-                refs.append(run.spec.snapshot.listing)
-                refs += listed(
-                    run.spec.snapshot.listing, partial(snapshot_blobs, self._blobs, run.spec.snapshot)
-                )
+                refs += snapshot.listing, *sharing.lists_in(snapshot)
+                refs += listed(snapshot.listing, partial(snapshot_blobs, self._blobs, snapshot))
             refs += sharing.lists_of(run)
+            if (pinned := snapshot.erased_list) and (run.has_snapshot or sharing.lists_of(run)):
+                refs += listed(pinned, partial(segments_of, self._blobs, pinned))
             for ref in steps.blobs_up_to(self._blobs, *steps.Steps(self._ledger).given(run)):
                 (cached if can_be_remade(ref.space) else refs).append(ref)
             if with_caches:

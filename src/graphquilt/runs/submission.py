@@ -427,7 +427,8 @@ class Submitter:
             before,
         )
         try:
-            lost = self._blobs.secure([r for r in snapshot_blobs(self._blobs, snapshot) if r.space == space])
+            refs = {*snapshot_blobs(self._blobs, snapshot), *sharing.lists_in(snapshot)}
+            lost = self._blobs.secure([ref for ref in refs if ref.space == space])
         except BlobMissedError:
             lost = [snapshot.listing]
         if lost:
