@@ -6,6 +6,6 @@
 
 **Cause.** Since jh3's fix a complete night keeps its lists, but while it runs nobody repairs the list of files, since no task reads it.
 
-**Fix.** The driver repairs the lists before it publishes. The test is unchanged.
+**Fix.** At first the driver repaired the lists before it published. That left two losses in one night free to take both copies. Now they are secured, repaired and verified with the rest of the snapshot, and the driver does nothing for them.
 
-**Still open.** Until then the list is not repaired, so two losses in one night can take both copies.
+**Test.** `test_an_unfinished_nights_list_of_files_is_verified_and_repaired`. The test that found it is unchanged.

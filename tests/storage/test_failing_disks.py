@@ -11,7 +11,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from graphquilt.errors import BlobLostError, BlobUnreachedError, UnavailableError
+from graphquilt.errors import BlobUnreachedError, UnavailableError
 from graphquilt.runs import copies
 from graphquilt.storage.blobs import BlobRef, disk
 from graphquilt.storage.blobs.disk import Disk
@@ -163,9 +163,9 @@ def test_a_store_that_cannot_open_a_file_does_not_say_that_it_is_lost(stores: St
     for node in stores.holders(ref):
         afflict(node, ["open"], raising(error))
     blobs = stores.client()
-    with pytest.raises(BlobUnreachedError if error == "EMFILE" else BlobLostError) as caught:
+    with pytest.raises(BlobUnreachedError) as caught:
         read_back(blobs, [ref])
-    assert len(caught.value.unreached) == (2 if error == "EMFILE" else 0)
+    assert len(caught.value.unreached) == 2
     assert blobs.gone([ref], overdue=False) == blobs.surely_lost([ref], overdue=True) == []
     assert blobs.gone([ref], overdue=True) == ([ref] if error == "EIO" else [])
 

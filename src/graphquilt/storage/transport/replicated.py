@@ -192,7 +192,7 @@ class ReplicatedBlobs(Blobs):
     ) -> None:
         """Tell what is gone from what is away. A store that waits for its volume answers, and has nothing."""
         unreached = unreached or sorted(node for node, disk in self.disks().items() if not disk)
-        if not unreached:
+        if not (unreached := unreached or self._failing_to_read(reading)):
             self._fetch(reading, (), on_bad_part)  # A volume may have only just been mounted.
             return
         asked_at, accepted = self._lately_given_up
@@ -202,6 +202,13 @@ class ReplicatedBlobs(Blobs):
                 self._lately_given_up = time.monotonic(), (accepted := self._given_up())
         is_accepted = all(reading.refs[item] in accepted for item in reading.missing)
         reading.check_complete(() if is_accepted else unreached)
+
+    def _failing_to_read(self, reading: Reading) -> list[str]:
+        """The stores that may have a missing blob, and whose disks give an error for it. That may pass."""
+        refs = list({reading.refs[item] for item in reading.missing})
+        surveyed = survey(self._stores, self._ring, refs, deep=True, patient=False)
+        answers = (answer for blob in surveyed if not blob.sound for answer in blob.others.items())
+        return sorted({node for node, found in answers if not found.is_hopeless(overdue=False)})
 
     def _keeps_at_hand(self, ref: BlobRef) -> bool:
         """A worker that is no store keeps a copy of its tasks' cache. It counts for nothing."""
