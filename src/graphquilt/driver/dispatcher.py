@@ -18,14 +18,12 @@ from graphquilt.driver.fleet import Fleet
 from graphquilt.driver.health import Health
 from graphquilt.driver.loop import TICK_SECONDS, Loop
 from graphquilt.driver.machines import Machines
-from graphquilt.driver.racing import LONG_TASK_MINUTES, Racer
+from graphquilt.driver.racing import LONG_TASK_MINUTES, LOSER_SECONDS, Racer
 from graphquilt.driver.requests import Outcome, StepRequest, TaskFailure, TaskSuccess, read_outcome
 from graphquilt.engines import Report
 from graphquilt.errors import GraphquiltError
 from graphquilt.runs.records import HistoryEntry, TaskId
 
-LOSER_SECONDS: Final = 5.0
-"""How long the first result of a race waits for the other, so that nothing is made from one that is wrong."""
 LATE_SECONDS: Final = 20.0
 """The loser may go on for this long, and for as long again as the winner took. Then it is taken for hung."""
 ASSIGNMENTS_PER_SECOND: Final = 20_000

@@ -18,10 +18,14 @@ from graphquilt.runs.records import HistoryEntry
 from graphquilt.storage.formats import SPARE, STASHED
 from graphquilt.storage.kinds import copies_wanted
 
-RACE_RATIO: Final = 2.0
-RACE_QUANTILE: Final = 0.9
-"""A task is raced once it has run for twice this quantile of its step. Many sound ones take two medians."""
+LOSER_SECONDS: Final = 5.0
+"""How long the first result of a race waits for the other, so that nothing is made from one that is wrong.
+So a needless race delays its task, and none that is younger than this is raced."""
 RACE_AT_LEAST_SECONDS: Final = 1.0
+"""The same age on a machine that has just stalled, for which no winner waits."""
+RACE_RATIO: Final = 2.0
+RACE_QUANTILES: Final = 0.9, 0.99
+"""A task is raced once it has run for twice the third longest of its step, kept within these quantiles."""
 RACE_BLIND_SECONDS: Final = 30.0
 """When to race a task whose step has too few finished tasks to tell by."""
 RACE_BLIND_SHARE: Final = 0.02
@@ -199,15 +203,19 @@ class Racer:
         if all(attempt.machine in self._health.quiet for attempt in assignment.attempts):
             return 0
         seconds = self._seconds[assignment.task.step]
-        limit = RACE_RATIO * _quantile(seconds, RACE_QUANTILE)
+        least, most = RACE_QUANTILES
+        limit = RACE_RATIO * _quantile(seconds, min(max(1 - 3 / assignment.step_size, least), most))
+        has_stalled = self._health.has_just_stalled(assignment.attempts[-1].machine)
         if 2 * len(seconds) < assignment.step_size:
             if races >= max(RACE_BLIND_AT_LEAST, RACE_BLIND_SHARE * assignment.step_size):
                 return math.inf
             # The more machines are waiting for a single task, the less a wasted attempt matters.
             waiting = idle_machines if assignment.step_size == 1 else 1
-            if not self._health.has_just_stalled(assignment.attempts[-1].machine):
+            if not has_stalled:
                 limit = max(limit, RACE_BLIND_SECONDS / waiting)
-        return max(limit, RACE_AT_LEAST_SECONDS if len(assignment.attempts) == 1 else THIRD_ATTEMPT_SECONDS)
+        if len(assignment.attempts) > 1:
+            return max(limit, THIRD_ATTEMPT_SECONDS)
+        return max(limit, RACE_AT_LEAST_SECONDS if has_stalled else LOSER_SECONDS)
 
     def _place_duplicate(
         self, attempt: Attempt, idle: dict[str, None], among: Iterable[str], ends: float = math.inf
