@@ -196,7 +196,7 @@ class FakeEngine:
             free[start.worker] = free.get(start.worker, 0) - 1
         if max(free.values(), default=0) <= 0:
             return
-        for start in sorted(self.queued.values(), key=lambda start: not start.call.is_urgent):
+        for start in sorted(self.queued.values(), key=lambda start: -start.call.rank):
             if free.get(start.worker, 0) > 0:
                 free[start.worker] -= 1
                 self.running[start.call.id] = self.queued.pop(start.call.id)

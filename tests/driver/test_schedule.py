@@ -31,6 +31,25 @@ def test_a_single_task_goes_before_a_wide_step():
     assert Bench(step("wide", 5), step("one", 1), workers=[("a", 1)]).started() == ["one/0"]
 
 
+def order_on_one_slot(*plan):
+    bench = Bench(*plan, workers=[("a", 1)], roster="a")
+    while bench.running():
+        bench.finish(bench.running()[0])
+    return [start.request.task.step for start in bench.starts]
+
+
+def test_work_with_fewer_barriers_ahead_only_fills_free_slots():
+    last = step("last", 1, reads_all=(Output("aside"), Output("y")))
+    order = order_on_one_slot(step("aside", 2), step("x", 2), step("y", 2, reads_all=(Output("x"),)), last)
+    assert order[:3] == ["x", "x", "aside"]
+
+
+def test_a_follower_jumps_the_queue_except_in_the_last_waves_of_its_source():
+    aside, last = step("aside", 9, reads_own=(Output("x"),)), step("last", 1, reads_all=(Output("x"),))
+    order = "".join(name[0] for name in order_on_one_slot(step("x", 9), aside, last))
+    assert order.startswith("xxa") and "xxx" in order
+
+
 def test_a_wide_step_is_read_through_its_step_index():
     bench = Bench(step("x", 50), step("y", 1, reads_all=(Output("x", "out"),)), workers=[("a", 50)])
     for start in bench.running():
@@ -100,6 +119,23 @@ def test_a_step_whose_tasks_differ_widely_is_not_raced():
     assert len(bench.starts) == 30
 
 
+@pytest.mark.parametrize("tasks", [1, 30])
+def test_no_task_is_raced_that_may_end_before_the_wait_for_a_loser_would(tasks):
+    bench = Bench(step("x", tasks), workers=[(str(n), 1) for n in range(100)])
+    for start in bench.running()[1:]:
+        bench.finish(start)
+    bench.wait(racing.LOSER_SECONDS)
+    assert len(bench.starts) == tasks
+
+
+def test_the_longest_of_hundreds_of_sound_tasks_is_not_raced():
+    bench = Bench(step("x", 400), workers=[(str(n), 100) for n in range(4)])
+    for number, seconds in enumerate([4] * 380 + [7] * 19 + [12]):
+        bench.wait(seconds - bench.now)
+        bench.finish(bench.latest("x", number), cost=COST.model_copy(update={"seconds": seconds}))
+    assert len(bench.starts) == 400
+
+
 def test_an_engine_that_lags_is_sent_no_call_twice():
     bench = Bench(
         step("x", 1), step("y", 60, reads_all=(Output("x"),)), workers=[(name, 8) for name in "abcdefghij"]
@@ -129,7 +165,7 @@ def test_a_large_machine_gets_the_share_of_its_slots():
 def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
     def threads(machines):
         bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])
-        bench.wait(3)
+        bench.wait(racing.LOSER_SECONDS + 1)
         return [start.request.threads for start in bench.starts]
 
     assert (threads(3), threads(30)) == ([2], [2, 2])

@@ -96,6 +96,8 @@ class StepState:
         """Likewise, the steps in which each task reads only the output of the task with its own number."""
         self.followers: list[StepState] = []
         """All of those, each once."""
+        self.barriers_ahead = 0
+        """The most that lie between its tasks and the end of the run."""
 
     def all_results(self) -> list[Result]:
         return [self.results[number] for number in range(self.step.tasks)]
@@ -155,6 +157,10 @@ class Backlog:
                 self.steps[name].own_readers[output].append(state)
             for source in state.reads_own.values():
                 source.followers.append(state)
+        for state in reversed(self.steps.values()):
+            for name, source in (state.reads_own | state.reads_all).items():
+                ahead = state.barriers_ahead + (name in state.reads_all)
+                source.barriers_ahead = max(source.barriers_ahead, ahead)
 
     def is_empty(self) -> bool:
         return not any(state.due for state in self.steps.values())

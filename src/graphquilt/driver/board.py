@@ -14,7 +14,7 @@ import itertools
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Literal, TypeAlias
+from typing import Final, Literal, TypeAlias
 
 from pydantic_core import to_json
 
@@ -29,6 +29,7 @@ from graphquilt.storage.blobs import BlobRef
 
 AssignmentState: TypeAlias = Literal["new", "unplaced", "under way", "waiting", "done", "withdrawn"]
 
+_URGENT: Final = 1 << 30
 _call_ids = itertools.count()
 
 
@@ -49,6 +50,8 @@ class Assignment:
     inputs: Sequence[BlobRef] = ()
     """Its own inputs. Only its home has the stashed ones."""
     is_urgent: bool = False
+    """If so, it waits for no room, and goes before every rank."""
+    rank: int = 0
     longest_seconds: float = math.inf
     """The most that it could need, as far as can be told before the tasks of its step have finished."""
     recorded: Opinion | None = None
@@ -147,8 +150,8 @@ class Board:
         self.machines.load[machine] += 1
         head = self._head(assignment.request, self.machines.fit[machine].slots)
         tail = to_json(assignment.particulars).decode().removeprefix("{")
-        is_urgent |= assignment.is_urgent
-        self._unsent.append(Call(attempt.call, assignment.task.step, head, tail, machine, is_urgent))
+        rank = _URGENT if is_urgent or assignment.is_urgent else assignment.rank
+        self._unsent.append(Call(attempt.call, assignment.task.step, head, tail, machine, rank))
 
     def _head(self, request: Request, slots: int) -> str:
         """The common request as JSON, left open for the particulars."""

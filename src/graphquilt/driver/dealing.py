@@ -22,6 +22,8 @@ INLINE_TASKS: Final = 8
 """A step with this many tasks or fewer needs no step index, since its results fit inside each request."""
 TASKS_PER_SUBMISSION: Final = 1000
 """The first machines get their shares of a step while the others' are prepared."""
+LAST_WAVES: Final = 3
+"""With so few tasks of a step left for each slot, the work that can wait is kept to fill its tail."""
 LONGEST_TASK_SHARE: Final = 2
 LONGEST_TRAINING_SHARE: Final = 100
 """No sound task takes this many times as long as all the run's work before it, at the usual effort."""
@@ -121,9 +123,9 @@ class Dealer:
             # A task gets more than one core only if its step could not fill the cores otherwise.
             threads=max(1, machines.slots // step.tasks) if step.threaded else 1,
         )
-        # If the step that it reads is not finished, a task jumps the queue. Otherwise a machine would run all
+        # If much is left of the step that it reads, a task jumps the queue. Otherwise a machine would run all
         # of one step and then all of the next, and so use first only its network and then only its cores.
-        follows_on = any(source.due for source in state.reads_own.values())
+        follows_on = any(len(source.due) > LAST_WAVES * machines.slots for source in state.reads_own.values())
         longest_seconds = self._longest_seconds(step)
         own_outputs = grouped(step.reads_own).items()
         for count, number in enumerate(state.candidates_by_home(len(roster)), 1):
@@ -138,6 +140,7 @@ class Dealer:
                 step_size=step.tasks,
                 inputs=[ref for each in own.values() for ref in each["blobs"].values()],
                 is_urgent=step.tasks == 1 or follows_on,
+                rank=state.barriers_ahead,
                 longest_seconds=longest_seconds,
                 is_final=step.saved,
             )

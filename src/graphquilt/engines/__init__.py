@@ -60,8 +60,8 @@ class Call(NamedTuple):
     """The start of the request, which is the same for the whole step, and so travels once to a machine."""
     tail: str
     machine: str
-    is_urgent: bool
-    """Whether it goes before the calls that are queued."""
+    rank: int
+    """It goes before the queued calls of a lower rank."""
 
     @property
     def request(self) -> str:

@@ -16,12 +16,12 @@ class _Entry(NamedTuple):
 
 
 class CallQueue:
-    """Urgent calls go first, and otherwise the oldest. Safe to share between threads."""
+    """The highest rank goes first, and within it the oldest call. Safe to share between threads."""
 
     def __init__(self, processes: TaskProcesses) -> None:
         self._processes = processes
         self._lock = threading.Lock()
-        self._order: list[tuple[bool, int]] = []
+        self._order: list[tuple[int, int]] = []
         self._queued: dict[int, _Entry] = {}
         self._cancelled: set[int] = set()
         """A cancellation may overtake its call."""
@@ -32,7 +32,7 @@ class CallQueue:
             entries = [_Entry(c, listener, threading.Event()) for c in calls if c.id not in self._cancelled]
             for entry in entries:
                 self._queued[entry.call.id] = entry
-                heapq.heappush(self._order, (not entry.call.is_urgent, entry.call.id))
+                heapq.heappush(self._order, (-entry.call.rank, entry.call.id))
         return [entry.ended for entry in entries]
 
     def run_next(self) -> None:

@@ -148,7 +148,7 @@ class DaskEngine:
             address = self._machines.get(some[0].machine, Machine()).address
             share = _Share(some[0].step, address, listener, {call.id for call in some})
             self._share_of |= dict.fromkeys(share.open_calls, share)
-            tails = [(call.id, call.tail, call.is_urgent) for call in some]
+            tails = [(call.id, call.tail, call.rank) for call in some]
             orders.append((share, encoded(some[0].head), blank._replace(calls=tails, report_seconds=pause)))
             if len(orders) >= SHARES_PER_GRAPH:
                 self._send(orders)

@@ -32,6 +32,8 @@ from graphquilt.storage.blobs.notice import Notice
 DEMAND: Final = "graphquilt.core_wanted"
 """The name of the tasks that tell an adaptive cluster how many cores we could use."""
 _NANNY_SECONDS: Final = 2.0
+_GATHER_SECONDS: Final = 0.002
+"""So the end of one call is reported together with the start of the next."""
 
 
 class _NannyPlugin(distributed.NannyPlugin):
@@ -91,11 +93,11 @@ class Order(NamedTuple):
 
     plugin: str
     token: str
-    calls: Sequence[tuple[int, str, bool]] = ()
-    """Each one's ID, the tail of its request, and whether it is urgent."""
+    calls: Sequence[tuple[int, str, int]] = ()
+    """Each one's ID, the tail of its request, and its rank."""
     cancelled: Sequence[int] = ()
     report_seconds: float = 0
-    """How long a report may wait for others to go with. The last of a share never waits."""
+    """The least time between two batches of reports. The last of a share never waits."""
 
 
 class Plugin(distributed.WorkerPlugin):
@@ -116,6 +118,7 @@ class Plugin(distributed.WorkerPlugin):
         """Those of each order that is being carried out, by the key of its task."""
         self._reports: list[Report] = []
         """Those that are unsent. Only the worker's event loop touches this."""
+        self._reported_at = 0.0
 
     def setup(self, worker: distributed.Worker) -> None:
         worker.handlers[_sweep_request(self.token)] = self.sweep
@@ -156,7 +159,7 @@ class Plugin(distributed.WorkerPlugin):
         self._queue.cancel(order.cancelled)
         key = worker.get_current_task()
         self._calls[key] = [number for number, _, _ in order.calls]
-        calls = [Call(number, "", head, tail, "", is_urgent) for number, tail, is_urgent in order.calls]
+        calls = [Call(number, "", head, tail, "", rank) for number, tail, rank in order.calls]
         ends = self._queue.add(
             calls, partial(worker.loop.add_callback, self._note, worker, order.report_seconds)
         )
@@ -170,14 +173,15 @@ class Plugin(distributed.WorkerPlugin):
 
     def _note(self, worker: distributed.Worker, pause: float, report: Report) -> None:
         if not self._reports:
-            worker.loop.call_later(pause, self._send_reports, worker)
+            wait = max(self._reported_at + pause - time.monotonic(), _GATHER_SECONDS)
+            worker.loop.call_later(wait, self._send_reports, worker)
         self._reports.append(report)
 
     def _send_reports(self, worker: distributed.Worker) -> None:
         """They go as one text, which costs the scheduler least."""
         if self._reports:
             self._send(worker, reports=to_json(self._reports))
-            self._reports = []
+            self._reports, self._reported_at = [], time.monotonic()
 
     def greet_again(self, worker: distributed.Worker) -> None:
         """The driver forgets all greetings when it connects anew. One that is not ready yet greets anyway."""
