@@ -11,7 +11,7 @@ import sys
 
 from benchmarks.common import make_parser
 
-STEPS = ("set_exams", "meet", "pose_questions", "rank_targets", "score")
+STEPS = ("set_exams", "meet", "draft_questions", "pose_questions", "rank_targets", "score")
 
 
 def main() -> None:

@@ -116,6 +116,18 @@ def test_with_times_and_on_a_night_that_reads_the_cache(tmp_path, monkeypatch):
     assert reread.summary["digest"] == second.summary["digest"]
 
 
+def test_the_slices_of_questions_and_judges_change_no_bit(tmp_path, monkeypatch):
+    orders = sales(rows=20_000)
+    orders["time"] = np.arange(len(orders)).astype("datetime64[m]").astype("datetime64[s]")
+    whole = embed(tmp_path, orders, last=embed(tmp_path, orders[:-500]))
+    assert whole.summary["holdout"]["newest"]["edges"] and len(whole.output("choose_judges", 0).had)
+    monkeypatch.setattr("graphquilt.pipeline.layout._PARTITIONS_OF_A_SLICE", 1)
+    sliced = whole.again("pose_questions")
+    assert len(sliced.results["pose_questions"]) == len(sliced.results["slice_judges"]) == 4
+    assert sliced.results["rank_targets"] == whole.results["rank_targets"]
+    assert sliced.summary == whole.summary
+
+
 def test_with_best_sellers_in_one_of_many_partitions(tmp_path):
     orders = sales(rows=30_000, aisles=200)
     orders.loc[::3, "dst"] = np.random.default_rng(1).integers(30, size=10_000)

@@ -227,7 +227,7 @@ def last_rows(events):
 def newest_pairs(done):
     """Those that are scored."""
     asked = done.output("set_exams", 0, "edges")
-    scored = done.output("pose_questions", 0, "traits").is_new
+    scored = done.output("draft_questions", 0, "traits").is_new
     return pairs_of(named(done, asked.where(scored)))
 
 
@@ -367,9 +367,9 @@ def test_the_newest_edges_do_not_give_themselves_away(tmp_path, continued):
     done = nights.next(dated(np.hstack([log(days=39), baskets])), holdout_share=share)
     found = holdout(done).newest
     is_newest = done.output("set_exams", 0, "edges").is_newest
-    cosine = done.output("pose_questions", 0, "traits").cosines[is_newest].mean()
+    cosine = done.output("pose_questions", 0).cosines[is_newest].mean()
     if continued:  # What any shopper has in common with any such product gives no basket away.
-        queries = published_vectors(done.output("pose_questions", 0, "questions").queries[is_newest])
+        queries = published_vectors(done.output("pose_questions", 0).queries[is_newest])
         by_chance = queries.mean(axis=0) @ Read(done, "product").vectors[products].mean(axis=0)
         assert cosine - by_chance < 0.02
         assert by_chance < 0.08

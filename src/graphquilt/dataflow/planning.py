@@ -44,7 +44,7 @@ R = TypeVar("R")
 AnyColumns = TypeVar("AnyColumns", bound=Columns)
 Document = TypeVar("Document", bound=Frozen)
 
-Per: TypeAlias = Literal["split", "kept", "shard", "piece", "partition", "run"]
+Per: TypeAlias = Literal["split", "kept", "shard", "piece", "slice", "partition", "run"]
 """What a step has one task for. A step per "run" has a single task. "kept" is a part of the cache."""
 Reading: TypeAlias = Literal["own", "every", "joined", "total"]
 

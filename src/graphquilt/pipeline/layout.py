@@ -44,6 +44,9 @@ _FEWEST_LANDMARKS_OF_A_PIECE = 4096
 """Each piece whitens by its own landmarks, and with fewer the pieces would not agree."""
 _USUAL_EDGES_PER_NODE = 20
 
+_PARTITIONS_OF_A_SLICE = 32
+_MOST_SLICES = 32
+
 
 class Layout(NamedTuple):
     shards: int
@@ -53,8 +56,18 @@ class Layout(NamedTuple):
     """The frame is made in so many pieces, each from the landmarks of an equal run of the shards."""
 
     @property
+    def slices(self) -> int:
+        """Megabytes that every partition reads are written in so many. A fleet would wait for two stores."""
+        return min(-(-self.partitions // _PARTITIONS_OF_A_SLICE), _MOST_SLICES)
+
+    @property
     def tasks(self) -> dict[Per, int]:
-        return {"shard": self.shards, "piece": self.pieces, "partition": self.partitions}
+        return {
+            "shard": self.shards,
+            "piece": self.pieces,
+            "slice": self.slices,
+            "partition": self.partitions,
+        }
 
 
 def layout(spec: RunSpec) -> Layout:

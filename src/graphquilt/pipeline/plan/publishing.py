@@ -10,10 +10,11 @@ from graphquilt.pipeline.plan.graph import Partitioned
 from graphquilt.pipeline.plan.training import Embedded
 from graphquilt.pipeline.publish.contests import Described
 from graphquilt.pipeline.publish.edges import SetAside
-from graphquilt.pipeline.publish.exams import pose_questions
+from graphquilt.pipeline.publish.exams import draft_questions
 from graphquilt.pipeline.publish.inspection import inspect
-from graphquilt.pipeline.publish.judges import choose_judges
+from graphquilt.pipeline.publish.judges import choose_judges, slice_judges
 from graphquilt.pipeline.publish.manifest import Concluded, write_manifest
+from graphquilt.pipeline.publish.posing import pose_questions
 from graphquilt.pipeline.publish.rivals import Ranked, rank_targets
 from graphquilt.pipeline.publish.scoring import score
 from graphquilt.pipeline.publish.turning import turn_back
@@ -37,7 +38,7 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
 
     aside, chosen, described = graph.aside, graph.chosen, graph.neighbours
 
-    posed = pose_questions(
+    drafted = draft_questions(
         edges=chosen.edges,
         ends=joined(described.ends),
         totals=joined(described.totals),
@@ -45,14 +46,22 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
         earlier=joined(aside.latest_before),
         last_night=joined(graph.recalled.for_forecast),
         addresses=addresses,
-        finished=finished,
         labels=labels,
         proposals=proposals,
         night=night,
     )
+    questions = pose_questions(
+        edges=chosen.edges,
+        exams=drafted.exams,
+        traits=drafted.traits,
+        draft=drafted.draft,
+        earlier=drafted.earlier,
+        last_night=drafted.last_night,
+        finished=finished,
+    )
     ranked = rank_targets(
-        exams=posed.exams,
-        questions=posed.questions,
+        exams=drafted.exams,
+        questions=joined(questions),
         entrants=described.entrants,
         ties=described.ties,
         finished=finished,
@@ -61,9 +70,10 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
         labels=labels,
     )
     scored = score(
-        exams=posed.exams,
+        exams=drafted.exams,
         edges=chosen.edges,
-        traits=posed.traits,
+        traits=drafted.traits,
+        questions=joined(questions),
         rivals=joined(ranked.rivals),
         size=chosen.size,
         labels=labels,
@@ -92,6 +102,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         finished=finished,
         labels=labels,
     )
+    sliced = slice_judges(judges)
     published = publish(
         own=described.members,
         keys=described.keys,
@@ -101,7 +112,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         turn=turn,
         recent=described.popularity,
         drift=last_night.drift if last_night else None,
-        judges=judges,
+        judges=joined(sliced),
         ranking=ranking,
         labels=labels,
     )

@@ -6,10 +6,11 @@ members     tells each partition who its nodes are, and reads their vectors of l
 edges       tells it how old their edges are, and finds the edges that the exams need
 ties        takes the arcs of the nodes that have only reserved edges to their owners
 contests    works out whom the test edges' targets compete with, and how popular each node is
+exams       drafts the test edges as questions, and chooses the half-life
 
 These follow the stitch:
 
-exams       poses the test edges as questions, and chooses the half-life
+posing      adds the vectors to the questions
 rivals      counts the nodes that beat each test edge's target
 folding     places the nodes that have only reserved edges
 arranging   gives each node its row, among similar ones

@@ -18,7 +18,6 @@ import numpy as np
 from graphquilt.dataflow import Facts, Lookup, Outputs, Task, step
 from graphquilt.kernels.columns import F32, F64, I32, I64, Columns, Mask, Width
 from graphquilt.kernels.grouping import inverse
-from graphquilt.kernels.linalg import row_dots
 from graphquilt.kernels.quantization import Codes8
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import tuning
@@ -32,16 +31,15 @@ from graphquilt.method.bias import (
     usual_temperature,
 )
 from graphquilt.method.recency import HALF_LIVES, POPULARITY_SCALE
-from graphquilt.pipeline.common import Addresses, Embedding, locate
+from graphquilt.pipeline.common import Addresses, locate
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index.holdout import Edges, TestEdges, fits
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.publish.contests import Contest, Ends, Standing, Totals, by_contest
 from graphquilt.pipeline.publish.spread import Spread
 from graphquilt.pipeline.returning import Returning
-from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
+from graphquilt.pipeline.train.leanings import LatestEdges
 from graphquilt.pipeline.train.proposals import Proposals, agreed_temperature
-from graphquilt.published.format import published_vectors
 from graphquilt.settings import Frozen
 
 _MOST_RELATIONS = 32
@@ -107,6 +105,28 @@ class Voters(NamedTuple):
         return first + choose(weighed, self.of_edges[some], usual - first, errors)
 
 
+class Questions(Edges):
+    """The test edges, with all that is needed to rank their targets."""
+
+    is_newest: Mask
+    is_fitted: Mask
+    """Whether the temperatures are chosen by it."""
+    target_types: I32
+    half_lives: I32
+    """The position of the one by which each is ranked."""
+    queries: Codes8
+    cosines: F32
+    scores: Annotated[F32, Width(len(STRENGTHS) + 1)]
+    """The target's, which a rival must beat."""
+
+
+class Fame(NamedTuple):
+    """What `bounded` needs of a relation."""
+
+    degrees: list[int]
+    edges: int
+
+
 class Exams(Frozen):
     """The rankings that each exam tries."""
 
@@ -115,19 +135,13 @@ class Exams(Frozen):
     newest: list[Ranking]
     """An exam has a column for each of the `STRENGTHS`, and a last one that ranks by popularity alone."""
     half_life_days: float
-    overall: int
-    usual: list[int]
-    """The columns that stand unless the random sample shows better ones: for all relations, and for each."""
+    trained_at: float
+    fames: list[Fame]
+    """Of each relation, and last of all together."""
 
     @classmethod
     def of(
-        cls,
-        labels: Labels,
-        edges: TestEdges,
-        cosines: F32,
-        spread: Spread,
-        trained_at: float,
-        half_life_days: float,
+        cls, labels: Labels, edges: TestEdges, spread: Spread, trained_at: float, half_life_days: float
     ) -> Self:
         fitting = ~edges.is_newest & fits(edges.tickets)
         # Best sellers are lifted only where the fit has enough edges to see whether that does harm.
@@ -136,27 +150,25 @@ class Exams(Frozen):
         sizes: dict[str | None, int] = {names[code]: labels.relations[names[code]].count for code in enough}
         sizes[None] = sum(each.count for each in labels.relations.values()) * bool(sizes)
         tested = np.unique(edges.relations[~edges.is_newest]).tolist()
-
-        def usual(code: int | None) -> int:
-            its = fitting & (edges.relations == code) if code in tested else fitting
-            size = sizes.get(None if code is None else names[code], 0)
-            return bounded(
-                usual_temperature(trained_at, cosines[its]), spread.usual_and_famous(code, labels), size
-            )
-
         rankings = [Ranking.of(each, {names[code]: each for code in tested}, sizes) for each in STRENGTHS]
         return cls(
             relations=names,
             random=rankings,
             newest=[each.following_time(labels.dated_relations, half_life_days) for each in rankings],
             half_life_days=half_life_days,
-            overall=usual(None),
-            usual=[usual(code) for code in range(len(names))],
+            trained_at=trained_at,
+            fames=[
+                Fame(spread.usual_and_famous(code, labels).tolist(), sizes.get(name, 0))
+                for code, name in (*enumerate(names), (None, None))
+            ],
         )
 
-    def usual_ranking(self, has_times: bool) -> Ranking:
-        """It is right only for all relations together."""
-        return (self.newest if has_times else self.random)[self.overall]
+    def usual(self, questions: Questions, code: int | None = None) -> int:
+        """The column that stands unless the random sample shows a better one, for a relation or for all."""
+        its = (questions.relations == code) & ~questions.is_newest
+        cosines = questions.cosines[questions.is_fitted & its if its.any() else questions.is_fitted]
+        fame = self.fames[-1 if code is None else code]
+        return bounded(usual_temperature(self.trained_at, cosines), np.array(fame.degrees), fame.edges)
 
     def ranking(self, overall: int, columns: dict[str, int]) -> Ranking:
         """With these columns for all relations together, and for some of them."""
@@ -187,22 +199,9 @@ class Exams(Frozen):
         return biases
 
 
-class Questions(Edges):
-    """The test edges, with all that is needed to rank their targets."""
-
-    is_newest: Mask
-    target_types: I32
-    half_lives: I32
-    """The position of the one by which each is ranked."""
-    queries: Codes8
-    scores: Annotated[F32, Width(len(STRENGTHS) + 1)]
-    """The target's, which a rival must beat."""
-
-
 class Traits(Columns):
     """For each test edge, that by which its result is broken down."""
 
-    cosines: F32
     is_new: Mask
     """Whether it is among the newest, and no known edge joins its ends."""
     target_types: I32
@@ -212,14 +211,27 @@ class Traits(Columns):
     returning: Mask
 
 
-class Posed(Outputs):
+class Draft(Standing):
+    """That of each test edge's target. The last three columns have another length."""
+
+    half_lives: I32
+    numbers: I64
+    """Sorted, of all the nodes whose vectors the questions need."""
+    partitions: I32
+    rows: I32
+
+
+class Drafted(Outputs):
     exams: Exams
-    questions: Questions
     traits: Traits
+    draft: Draft
+    earlier: LatestEdges
+    last_night: Returning
+    """These two are of the newest edges' sources."""
 
 
 @step("publish", per="run")
-def pose_questions(
+def draft_questions(
     _: Task,
     edges: TestEdges,
     ends: Ends,
@@ -228,66 +240,34 @@ def pose_questions(
     earlier: LatestEdges,
     last_night: Returning,
     addresses: Lookup[Addresses],
-    finished: Lookup[Embedding],
     labels: Labels,
     proposals: Proposals | None,
     night: Night,
-) -> Posed:
-    """Fetch the ends' vectors, and work out the score of each target in each ranking."""
+) -> Drafted:
+    """Do all that needs no vector, while the last round is being trained."""
     count = len(edges.sources)
     sources, targets = (ends.take(rows) for rows in inverse(ends.slots).reshape(2, count))
-    is_drawn = np.isin(earlier.sources, edges.sources[edges.is_newest])
-    nodes = np.unique(np.concatenate([edges.sources, edges.targets, earlier.targets[is_drawn]]))
+    drawn = edges.sources[edges.is_newest]
+    earlier = earlier.where(np.isin(earlier.sources, drawn))
+    nodes = np.unique(np.concatenate([edges.sources, edges.targets, earlier.targets]))
     at = addresses.gather(*locate(nodes, len(addresses.parts)))
-    found = finished.gather(at.partitions, at.rows)
-    source_rows, target_rows = np.searchsorted(nodes, [edges.sources, edges.targets])
-
-    drawn, of_edge = np.unique(edges.sources[edges.is_newest], return_inverse=True)
-    starts = found.codes[np.searchsorted(nodes, drawn)]
-    before = last_night.where(np.isin(last_night.numbers, drawn))
-    starts[np.searchsorted(drawn, before.numbers)] = before.codes
-    queries = found.codes[source_rows]
-    leanings = Leanings.of(earlier.where(is_drawn), drawn)
-    queries[edges.is_newest] = leanings.queries(starts, found.codes[nodes.searchsorted(leanings.numbers)])[
-        of_edge
-    ]
-
-    cosines = row_dots(published_vectors(queries), published_vectors(found.codes[target_rows]))
+    of_sources, of_targets = at.partitions[np.searchsorted(nodes, [edges.sources, edges.targets])]
     is_new = edges.is_newest.copy()
     is_new[totals.repeated] = False
     half_lives, half_life = _half_lives(edges, is_new, targets, totals, night)
-    exams = Exams.of(
-        labels, edges, cosines, spread, agreed_temperature(night, proposals), HALF_LIVES[half_life]
-    )
-    scores = np.empty((count, len(STRENGTHS) + 1), np.float32)
-    for contest, its in by_contest(edges.relations, edges.is_newest, targets.types):
-        for column in np.unique(half_lives[its]).tolist():
-            some = its & (half_lives == column)
-            base_bias = found.base_bias[target_rows[some]]
-            scores[some] = exams.biases(contest, edges.targets[some], targets.where(some), base_bias, column)
-    scores[:, :-1] += cosines[:, None]
-    scores[edges.is_newest & ~is_new] = np.inf
-    return Posed(
-        exams,
-        Questions(
-            sources=edges.sources,
-            relations=edges.relations,
-            targets=edges.targets,
-            is_newest=edges.is_newest,
-            target_types=targets.types,
-            half_lives=half_lives,
-            queries=queries,
-            scores=scores,
-        ),
-        Traits(
-            cosines=cosines,
+    return Drafted(
+        exams=Exams.of(labels, edges, spread, agreed_temperature(night, proposals), HALF_LIVES[half_life]),
+        traits=Traits(
             is_new=is_new,
             target_types=targets.types,
             source_degrees=sources.all_degrees,
             target_degrees=targets.all_degrees,
-            across=at.partitions[source_rows] != at.partitions[target_rows],
+            across=of_sources != of_targets,
             returning=sources.returning | targets.returning,
         ),
+        draft=Draft(targets.degrees, targets.popularity, half_lives, nodes, at.partitions, at.rows),
+        earlier=earlier,
+        last_night=last_night.where(np.isin(last_night.numbers, drawn)),
     )
 
 

@@ -1,6 +1,6 @@
 """Making the volunteers into *judges*, who ask for their lists just as users will: see `unsold`."""
 
-from dataclasses import replace
+from dataclasses import fields, replace
 from typing import Self
 
 import numpy as np
@@ -14,6 +14,7 @@ from graphquilt.pipeline.common import Addresses, Embedding, by_number
 from graphquilt.pipeline.held import Flag, HeldNodes, RawArcs
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.volunteers import Catalogues, Panel, Trial, Volunteers, size_of_a_panel, trials
+from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.train.leanings import LatestEdges, Leanings
 
 _NOBODY = -1
@@ -98,6 +99,13 @@ def choose_judges(
         seated.append(numbers)
     nodes, askers = np.unique(np.concatenate(seated), return_inverse=True)
     return replace(Judges.concatenated(found), askers=askers.astype(np.int32), queries=queries_of(nodes))
+
+
+@step("publish", per="slice")
+def slice_judges(task: Task, judges: Judges) -> Judges:
+    """Pass on a run of each column."""
+    slices = layout(task.spec).slices
+    return Judges(*(np.array_split(getattr(judges, it.name), slices)[task.index] for it in fields(Judges)))
 
 
 def _seat(volunteers: Volunteers, arcs: Past, count: int) -> tuple[I64, I64]:

@@ -67,7 +67,7 @@ def rank_targets(
     """Place the partition's loose nodes. Count its nodes that beat each target, and arrange them."""
     placed = ties.fold(task, finished)
     embedding = placed.among(task, finished.part(task.index).read())
-    usual = exams.usual_ranking(task.spec.snapshot.has_times)
+    usual = (exams.newest if task.spec.snapshot.has_times else exams.random)[exams.usual(questions)]
     arranged = Arranged.of(task, own, embedding, recent, usual, labels)
     return Ranked(_count_rivals(exams, questions, entrants, embedding), placed, *arranged)
 

@@ -14,9 +14,9 @@ from graphquilt.kernels.columns import F64, I32, I64, Mask
 from graphquilt.method import recency, tuning
 from graphquilt.method.bias import STRENGTHS, Ranking
 from graphquilt.pipeline.facts import DayHits, Forecast, Holdout, Recall, largest_that_fit
-from graphquilt.pipeline.index.holdout import TestEdges, fits
+from graphquilt.pipeline.index.holdout import TestEdges
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.publish.exams import Exams, SampleSize, Traits, Voters
+from graphquilt.pipeline.publish.exams import Exams, Questions, SampleSize, Traits, Voters
 from graphquilt.pipeline.publish.rivals import DEEPEST, TOP, Rivals
 
 _DAYS_AT_EACH_END = 16
@@ -88,27 +88,28 @@ def score(
     exams: Exams,
     edges: TestEdges,
     traits: Traits,
+    questions: Questions,
     rivals: Rivals,
     size: SampleSize,
     labels: Labels,
 ) -> Scored:
     """Fit a strength for each relation, and one for all together. Then score the relations' own."""
     answers = _Answers(edges, traits, rivals)
-    fitting = ~edges.is_newest & fits(edges.tickets)
+    fitting = questions.is_fitted
     scored = ~edges.is_newest & ~fitting
 
     names = labels.relations_with_edges
-    overall = answers.fit(fitting, exams.overall)
+    usual_overall = exams.usual(questions)
+    usual = [exams.usual(questions, code) for code in range(len(names))]
+    overall = answers.fit(fitting, usual_overall)
     columns = np.full_like(edges.tickets, overall)
     fitted = {}
     for code in np.unique(edges.relations[~edges.is_newest]):
         its = edges.relations == code
-        columns[its] = fitted[names[code]] = answers.fit(fitting & its, exams.usual[code])
+        columns[its] = fitted[names[code]] = answers.fit(fitting & its, usual[code])
     temperatures = {name: STRENGTHS[column].temperature for name, column in fitted.items()}
     # A relation without test edges goes with the others, unless its best sellers would then fill its lists.
-    weaker = {
-        name: own for name, own in zip(names, exams.usual, strict=True) if own < min(exams.overall, overall)
-    }
+    weaker = {name: own for name, own in zip(names, usual, strict=True) if own < min(usual_overall, overall)}
     ranking = exams.ranking(overall, weaker | fitted)
 
     newest = None
