@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from graphquilt.storage.blobs import BlobRef
-from graphquilt.storage.transport.placement import Ring
+from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, SPARE, BlobRef
+from graphquilt.storage.transport.placement import ChangingRing, Ring
 
 REFS = [BlobRef("space", hashlib.sha256(b"%d" % n).hexdigest(), 1, 0, 1, 0) for n in range(30_000)]
 NAMES = [f"store{n}" for n in range(60)]
@@ -88,3 +88,14 @@ def test_a_partition_has_the_same_holders_in_every_step_and_on_every_night() -> 
         seconds.append(holders[1])
     assert set(Counter(seconds).values()) == {10}
     assert len(set(seconds[:: len(NAMES)])) == 10
+
+
+@pytest.mark.parametrize("zones", [0, 6])
+def test_scratch_of_one_affinity_is_sought_where_its_order_begins(zones: int) -> None:
+    ring = Ring(NAMES[:-3], NAMES[2:], {name: f"z{at % zones}" for at, name in enumerate(NAMES) if zones})
+    guests = ChangingRing(NAMES[3:], lambda space: tuple(NAMES[: 10 + len(space)]), ring.zones)
+    for ref in REFS[:200]:
+        for space in ("a" + SCRATCH, "bb" + SCRATCH, "a" + FOR_NEXT_RUN, "a" + SPARE, "a"):
+            placed = ref._replace(space=space, affinity=int(ref.digest[:4], 16) % 40)
+            for each in (ring, guests):
+                assert each.likely_holders(placed) == tuple(each.order(placed))[: each.reach]

@@ -14,7 +14,7 @@ NOTICED_SECONDS: Final = 0.15
 """An answer lags if it takes so many times as long as the others suggest, and so much more."""
 SHUNNED_AFTER_SECONDS: Final = 1.0
 """A store is shunned once its answers in a row have cost this much."""
-_BYTES_OF_A_REQUEST: Final = 256 << 10
+BYTES_OF_A_REQUEST: Final = 256 << 10
 """A request takes about as long as so many bytes."""
 
 
@@ -26,7 +26,7 @@ class Wait(NamedTuple):
 
 def lagging(seconds: Mapping[str, float], sizes: Mapping[str, int]) -> dict[str, Wait]:
     """The stores that have lagged, of those that took so long for so many bytes."""
-    work = {node: sizes.get(node, 0) + _BYTES_OF_A_REQUEST for node in seconds}
+    work = {node: sizes.get(node, 0) + BYTES_OF_A_REQUEST for node in seconds}
     usual_pace = statistics.median_low([seconds[node] / work[node] for node in seconds] or [0])
     # One that has far more to send than the others is probably sending it to the whole fleet.
     most = 2 * statistics.median_high(work.values() or [0])

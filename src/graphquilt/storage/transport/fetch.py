@@ -1,6 +1,5 @@
 """Completes a reading from whichever storage nodes turn out to have its parts."""
 
-import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
@@ -11,14 +10,12 @@ import numpy as np
 from graphquilt.errors import UnavailableError
 from graphquilt.storage.blobs.readings import Reading, TableRows
 from graphquilt.storage.formats import FOR_NEXT_RUN, SCRATCH, BlobRef
-from graphquilt.storage.kinds import Maker, copies_wanted, maker_of
-from graphquilt.storage.shares import SLOW
+from graphquilt.storage.kinds import Maker, maker_of
 from graphquilt.storage.transport import wire
+from graphquilt.storage.transport.choice import holders_in_turn
 from graphquilt.storage.transport.connections import Calls, StoreCall, StoreConnections
 from graphquilt.storage.transport.links import HttpRequest
 from graphquilt.storage.transport.placement import Ring
-
-_FEW_FOR_EACH_NODE = 4
 
 
 def fetch(
@@ -36,7 +33,7 @@ def fetch(
     If `among` names any nodes, no other is asked.
     """
     suspects = stores.suspects()
-    slow = {node for node, speed in stores.speeds.items() if speed < SLOW}
+    holders = holders_in_turn(reading, ring, stores.speeds, suspects)
     seconds: dict[str, float] = {}
     sizes = Counter[str]()
     tries = [0] * len(reading.refs)
@@ -46,20 +43,12 @@ def fetch(
     stalled: set[str] = set()
     """The nodes that are late or have failed. No item waits for them before it tries the next."""
     failures: dict[str, str] = {}
-    # The first copies of many blobs are spread evenly, and leaving the second copies unread keeps them
-    # from crowding the page cache. The readers of only a few blobs share the load between both copies.
-    second_copy_first = len(reading.refs) < _FEW_FOR_EACH_NODE * len(ring.names) and random.random() < 0.5
 
     def next_nodes(ref: BlobRef, tried: int) -> Sequence[str]:
-        likely = ring.preferred(ref, stores.speeds)
-        if suspects:
-            likely = tuple(node for node in likely if node not in suspects)
+        likely = holders[ref]
         if tried >= len(likely):
             # Ask all the other nodes at once, since a miss costs almost nothing and a suspect may not answer.
             return [node for node in ring.order(ref) if node not in likely] if tried == len(likely) else ()
-        if tried < 2 <= min(len(likely), copies_wanted(ref.space, len(ring.names))):
-            is_slow, is_next_slow = (node in slow for node in likely[:2])
-            tried ^= second_copy_first if is_slow == is_next_slow else is_slow
         return (likely[tried],)
 
     def move_on(items: Iterable[int]) -> None:

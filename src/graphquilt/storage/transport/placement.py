@@ -62,6 +62,7 @@ class Ring:
         """The stores' numbers, zone by zone from the largest, twice round."""
         # A shuffle's tasks read the same blobs.
         self.likely_holders = functools.lru_cache(_REMEMBERED)(self._likely_holders)
+        self._by_affinity: dict[tuple[int, bool], tuple[str, ...]] = {}
         self._shares: tuple[Mapping[str, float], dict[int, Shares]] = ({}, {})
 
     def are_few(self, nodes: Collection[str]) -> bool:
@@ -127,6 +128,13 @@ class Ring:
         yield from others()
 
     def _likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
+        if ref.affinity is None or not ref.space.endswith((SCRATCH, FOR_NEXT_RUN)):
+            return self._first_in_order(ref)
+        if (key := (ref.affinity, ref.space.endswith((SCRATCH, SPARE)))) not in self._by_affinity:
+            self._by_affinity[key] = self._first_in_order(ref)
+        return self._by_affinity[key]
+
+    def _first_in_order(self, ref: BlobRef) -> tuple[str, ...]:
         return tuple(itertools.islice(self.order(ref), self.reach))
 
     def _scores(self, ref: BlobRef) -> NDArray[np.uint64]:
@@ -190,6 +198,11 @@ class ChangingRing(Ring):
 
     def roster_of(self, space: str) -> Roster:
         return self._roster_of(step_space(space))
+
+    def _likely_holders(self, ref: BlobRef) -> tuple[str, ...]:
+        usual = self._ring_of(self.roster_of(ref.space))._likely_holders(ref)
+        are_all_there = sum(name in self._numbers for name in usual) == self.reach
+        return usual if are_all_there else self._first_in_order(ref)
 
     def order(self, ref: BlobRef) -> Iterator[str]:
         roster = self.roster_of(ref.space)
