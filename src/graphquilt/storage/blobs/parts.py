@@ -203,15 +203,17 @@ def take_mapped(table: NDArray[np.uint8], indices: NDArray[np.uint32]) -> memory
     Raises `OSError` if one of the rows cannot be read, and `IndexError` if the table lacks one.
     """
     count, stride = table.shape
-    if indices.max() >= count:
+    if (last := indices.item(indices.argmax())) >= count:
         raise IndexError(f"the table has only {count} rows")
     # Our own copy is five times as fast, and is safe once the kernel has brought in every page.
-    first = (table.ctypes.data + stride * int(indices.min())) & -mmap.PAGESIZE
-    size = table.ctypes.data + stride * (int(indices.max()) + 1) - first
+    address = table.ctypes.data
+    first = (address + stride * indices.item(indices.argmin())) & -mmap.PAGESIZE
+    size = address + stride * (last + 1) - first
     if _are_close(len(indices), size) and not _madvise(first, size, _POPULATE_READ):
         return table.take(indices, axis=0).reshape(-1).data
-    spans = np.full((len(indices), 2), stride, np.int64)  # C's `struct iovec`: an address and a length.
-    spans[:, 0] = table.ctypes.data + spans[:, 1] * indices
+    spans = np.empty((len(indices), 2), np.int64)  # C's `struct iovec`: an address and a length.
+    spans[:, 1] = stride
+    spans[:, 0] = address + spans[:, 1] * indices
     rows = np.empty(len(indices) * stride, np.uint8).data
     sink = memory_file("rows")
     try:

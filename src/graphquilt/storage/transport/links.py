@@ -1,8 +1,10 @@
 """Makes many requests to storage nodes at once, in the calling thread, through libcurl."""
 
 import select
+import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -164,9 +166,10 @@ class Links:
         due = self._multi.timeout()
         ready = self._poll.poll(1000 * seconds if due < 0 else min(1000 * seconds, due))
         with forks.held_off():
-            for descriptor, _ in ready:
+            for descriptor, events in ready:
                 if descriptor in self._watched:
-                    self._multi.socket_action(descriptor, 0)
+                    with _corked(descriptor) if events == select.POLLOUT else nullcontext():
+                        self._multi.socket_action(descriptor, 0)
             self._multi.socket_action(pycurl.SOCKET_TIMEOUT, 0)
         moved = sum(
             transfer.catch_up()
@@ -235,3 +238,14 @@ class Links:
         elif descriptor in self._watched:
             self._poll.unregister(descriptor)
             self._watched.remove(descriptor)
+
+
+@contextmanager
+def _corked(descriptor: int) -> Iterator[None]:
+    """Or each TLS record of a put would travel in a packet of its own. The library may close its socket."""
+    with ExitStack() as stack:
+        with suppress(OSError):
+            twin = stack.enter_context(socket.fromfd(descriptor, socket.AF_INET, socket.SOCK_STREAM))
+            twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            stack.callback(twin.setsockopt, socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        yield

@@ -48,6 +48,9 @@ def serve(
     This forks a process for each of the `cores` that it may use, so call it in a fresh process.
     """
     wire.allow_many_sockets()
+    with suppress(OSError):
+        # Or a thread that wakes would take the core from the one that has the GIL, only to wait for it.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
     handshakes.guarded(tls)

@@ -40,6 +40,8 @@ MAX_PROCESSES = 8
 _DELETED_AT_ONCE = 32
 _MAX_BLOB_BYTES = 1 << 40
 _MAX_PART_OF_ROWS = 32 << 20
+_FEW_CHECKSUMS = 64
+"""To send so many costs less than to add them up."""
 _MOST_VALUES = 600_000
 """In the listing of a read, which is twice what our client sends. Parsing takes memory for each value."""
 _PLAIN_ASCII = bytes(range(0x20, 0x7F)).replace(b"\\", b"") + b"\t\n\r"
@@ -317,7 +319,7 @@ class _Answer:
                 raise UsageError("too many rows in one item")
             stored = self._read(self._parts.rows, space, digest, width, indices[:count])
             indices = indices[count:]
-            yield _with_one_checksum(stored, count) if stored and count > 1 else stored
+            yield _with_one_checksum(stored, count) if stored and count > _FEW_CHECKSUMS else stored
 
     def _finds(self, space: str, digest: str) -> bool:
         return not is_scratch(space) and self._finder.finds(space, digest)

@@ -25,8 +25,6 @@ log = logging.getLogger(__name__)
 
 _RELAY_CONNECT_SECONDS = 5
 _TLS_RECORD_BYTES = 16 << 10
-_LONGEST_LINE = 8192
-_MOST_HEADERS = 100
 _CHUNK_BYTES = 256 << 10
 CHUNK_SECONDS = 0.25
 """A chunk is sent at least this often, so that the client can tell a slow disk from a dead node."""
@@ -60,16 +58,15 @@ class Session:
         """Whether the reply is of many small parts. One that hashes or fetches must delay no other."""
         self._connection = connection
         self._count = count
-        self._incoming = connection.makefile("rb")
+        self._early = b""
+        """What has come with a request's head, and lies after it."""
         self._is_replying = False
 
     def serve(self, answer: Callable[["Session", Request], None]) -> None:
         try:
-            while line := self._read_line():
-                method, _, rest = line.partition(" ")
-                self._is_replying = False
+            while request := self._read_head():
                 self._count("requests", 1)
-                answer(self, Request(method, rest.removesuffix(" HTTP/1.1"), self._read_headers()))
+                answer(self, request)
         except RefusalError as refusal:
             self._refuse(refusal.status, refusal)
         except WrongOwnerError as error:
@@ -80,23 +77,26 @@ class Session:
             raise
         except Exception:  # Whatever a request causes, it ends only its own connection.
             log.exception("could not answer a request")
-        finally:
-            self._incoming.close()
 
     def whole_body(self) -> bytes:
-        body = self._incoming.read(self.unread)
-        self.unread = 0
-        return body
+        if len(self._early) == self.unread:
+            body, self._early, self.unread = self._early, b"", 0
+            return body
+        return b"".join(map(bytes, self.body()))
 
     def body(self) -> Iterator[memoryview]:
         """The request's body, in pieces that share one buffer."""
         buffer = memoryview(bytearray(min(self.unread, _CHUNK_BYTES)))
-        while self.unread:
-            got = self._incoming.readinto(buffer[: self.unread])
-            if not got:
-                raise ConnectionResetError("the client left in the middle of its request")
-            self.unread -= got
-            yield buffer[:got]
+        filled = min(self.unread, len(self._early))
+        buffer[:filled], self._early = self._early[:filled], self._early[filled:]
+        while size := min(self.unread, len(buffer)):
+            while filled < size:
+                if not (got := self._connection.recv_into(buffer[filled:], size - filled)):
+                    raise ConnectionResetError("the client left in the middle of its request")
+                filled += got
+            self.unread -= size
+            filled = 0
+            yield buffer[:size]
 
     def send_whole(self, status: HTTPStatus, text: bytes) -> None:
         head = f"HTTP/1.1 {status} {status.phrase}\r\nContent-Type: text/plain\r\nContent-Length: {len(text)}"
@@ -126,15 +126,22 @@ class Session:
             _splice(self._connection, onward)
         raise ConnectionAbortedError("a tunnel is its connection's last request")
 
-    def _read_line(self) -> str:
-        return self._incoming.readline(_LONGEST_LINE).decode("latin-1").strip()
-
-    def _read_headers(self) -> dict[str, str]:
-        headers: dict[str, str] = {}
-        while len(headers) < _MOST_HEADERS and (line := self._read_line()):
+    def _read_head(self) -> Request | None:
+        self._is_replying = False
+        while (end := self._early.find(b"\r\n\r\n")) < 0:
+            if len(self._early) > _TLS_RECORD_BYTES:
+                raise UsageError("the request's head is too long")
+            if not (more := self._connection.recv(_TLS_RECORD_BYTES)):
+                return None
+            self._early += more
+        first, *lines = self._early[:end].decode("latin-1").split("\r\n")
+        self._early = self._early[end + 4 :]
+        method, _, rest = first.partition(" ")
+        headers = {}
+        for line in lines:
             name, _, value = line.partition(":")
             headers[name.title()] = value.strip()
-        return headers
+        return Request(method, rest.removesuffix(" HTTP/1.1"), headers)
 
     def _refuse(self, status: HTTPStatus, reason: Exception) -> None:
         self._count("refusals", 1)
@@ -144,8 +151,8 @@ class Session:
             for _ in self.body():
                 pass
 
-    def _send(self, pieces: Iterable[list[Part]]) -> None:
-        chunks = _chunks(pieces)
+    def _send(self, runs: Iterable[list[Part]]) -> None:
+        chunks = _chunks(runs)
         for chunk, is_last in _in_turn(chunks) if self.takes_turns else chunks:
             # The headers go out with the first chunk. A small reply then takes a single write, and a request
             # that turns out to be bad can still be refused.
@@ -153,11 +160,15 @@ class Session:
             self._is_replying = True
             size = sum(map(len, chunk))
             framed = [b"%x\r\n" % size, *chunk, b"\r\n"] if size else []
+            pieces = [head, *framed, b"0\r\n\r\n" * is_last]
             # Without the cork, each TLS record would travel in a packet of its own.
-            message = b"".join([head, *framed, b"0\r\n\r\n" * is_last])
-            if has_many_records := len(message) > _TLS_RECORD_BYTES:
+            if has_many_records := size > _TLS_RECORD_BYTES:
                 self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            self._connection.sendall(message)
+            if chunk and len(chunk[-1]) > _CHUNK_BYTES:  # No other part can be large. It is not worth a copy.
+                self._connection.sendall(b"".join(pieces[:-3]))
+                self._connection.sendall(chunk[-1])
+                del pieces[:-2]
+            self._connection.sendall(b"".join(pieces))
             if has_many_records:
                 self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
             self._count("sent_bytes", size)
