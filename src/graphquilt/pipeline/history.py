@@ -29,10 +29,10 @@ from graphquilt.published.format import (
     Outline,
     Shard,
     gather_codes,
-    read_outline,
     read_relations,
     read_shards,
     read_vector_tables,
+    remembered_outline,
 )
 from graphquilt.settings import Frozen
 
@@ -126,7 +126,7 @@ class _Before(Columns):
 
 def last_run(task: Task) -> Outline:
     assert task.spec.previous is not None
-    return read_outline(task.blobs, task.spec.previous)
+    return remembered_outline(task.blobs, task.spec.previous)
 
 
 def last_shards(task: Task) -> list[tuple[int, Shard]]:

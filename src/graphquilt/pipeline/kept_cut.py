@@ -8,13 +8,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from graphquilt.dataflow import Lookup, Shuffle, Task, step
+from graphquilt.dataflow import Lookup, Outputs, Parcel, Shuffle, Task, step
 from graphquilt.dataflow.transport import Runs
 from graphquilt.kernels.columns import I32, Mask
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.method import partitioning
 from graphquilt.pipeline.common import Bids, FrameVectors, Nodes, Owners, Prices, ShardSize
-from graphquilt.pipeline.cut.assignment import Assigned, Members, send
+from graphquilt.pipeline.cut.assignment import Members, send
 from graphquilt.pipeline.cut.votes import FinalBids, revise
 from graphquilt.pipeline.held import Flag, Flagged, HeldNodes, RawArcs
 from graphquilt.pipeline.history import Night
@@ -25,6 +25,7 @@ from graphquilt.pipeline.index.weighing import trainable_arcs
 from graphquilt.pipeline.pack.subgraphs import Packed, Share, packed
 from graphquilt.pipeline.publish.edges import SetAside, set_aside
 from graphquilt.pipeline.returning import Whereabouts
+from graphquilt.pipeline.train.memory import Carried
 
 
 class Revised(patching.Collected, FinalBids):
@@ -45,6 +46,16 @@ def collect(
     return Revised(**vars(held), **vars(revise(task, held.nodes, held.arcs, labels, Night.of(task))))
 
 
+class Moving(Parcel):
+    members: Shuffle[Members]
+    carried: Shuffle[Carried]
+
+
+class Reassigned(Outputs):
+    moving: Moving
+    owners: Owners
+
+
 @step("cut", per="partition")
 def assign(
     task: Task,
@@ -54,11 +65,12 @@ def assign(
     bids: Bids,
     prices: Prices,
     labels: Labels,
-) -> Assigned:
-    """Send each node, with its arcs, to its best bid at the final prices, unless it is there."""
+) -> Reassigned:
+    """Send each node, with its arcs and its past, to its best bid at the final prices, unless it is there."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
     go = ~_stay(task, nodes, owners)
-    return send(task, nodes, whereabouts, trainable_arcs(task, nodes, raw.only(go), labels, go), owners, go)
+    sent = send(task, nodes, whereabouts, trainable_arcs(task, nodes, raw.only(go), labels, go), owners, go)
+    return Reassigned(Moving(sent, Carried.along(task, sent.rows, sent.bounds)), Owners(owners))
 
 
 def _stay(task: Task, nodes: HeldNodes, owners: I32) -> Mask:
@@ -67,13 +79,13 @@ def _stay(task: Task, nodes: HeldNodes, owners: I32) -> Mask:
 
 
 class Repacked(Packed, SetAside):
-    pass
+    carried: Carried
 
 
 @step("pack", per="partition", checkpoint=True)
 def pack(
     task: Task,
-    sent: Shuffle[Members],
+    sent: Moving,
     nodes: HeldNodes,
     whereabouts: Whereabouts,
     raw: RawArcs,
@@ -91,6 +103,8 @@ def pack(
     arcs = arcs._replace(bounds=bounds_of(arcs.counts()[stay]))
     shares = [
         Share.of(nodes.own[stay], whereabouts.where(stay), arcs, nodes.handles),
-        Share.received(sent.rows, len(sizes)),
+        Share.received(sent.members.rows, len(sizes)),
     ]
-    return Repacked(**vars(packed(task, shares, frame, offered, None, sizes)), **vars(aside))
+    return Repacked(
+        **vars(packed(task, shares, frame, offered, None, sizes)), **vars(aside), carried=sent.carried.rows
+    )

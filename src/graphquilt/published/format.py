@@ -247,8 +247,12 @@ def read_outline(blobs: Blobs, manifest: BlobRef) -> Outline:
     return Outline.model_validate_json(bytes(blobs.read_sections([(manifest, 1)])[0]))
 
 
+remembered_outline: Callable[..., Outline] = lru_cache(1)(read_outline)
+"""For a night's tasks, nearly all of which need that of the night before."""
+
+
 def read_relations(blobs: Blobs, manifest: BlobRef) -> tuple[str, ...]:
-    relations = read_outline(blobs, manifest).relations
+    relations = remembered_outline(blobs, manifest).relations
     return _whole_manifest(blobs, manifest).relations if relations is None else relations
 
 
@@ -263,17 +267,20 @@ def read_shards(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> list
 
 def read_parts(blobs: Blobs, manifest: BlobRef, numbers: Sequence[int]) -> dict[int, Part]:
     """Some of a manifest's parts, if its version had any."""
-    outline = read_outline(blobs, manifest)
+    outline = remembered_outline(blobs, manifest)
     numbers = numbers if outline.part_count else []
     sections = blobs.read_sections([(manifest, 2 + outline.shard_count + number) for number in numbers])
     return {at: Part.model_validate_json(bytes(each)) for at, each in zip(numbers, sections, strict=True)}
 
 
-def read_turn(blobs: Blobs, manifest: BlobRef) -> F32 | None:
-    if not read_outline(blobs, manifest).has_turn:
+def _read_turn(blobs: Blobs, manifest: BlobRef) -> F32 | None:
+    if not remembered_outline(blobs, manifest).has_turn:
         return None
     [section] = blobs.read_sections([(manifest, manifest.count - 3)])
     return np.frombuffer(section, np.float32).reshape(DIMENSION, DIMENSION)
+
+
+read_turn: Callable[..., F32 | None] = lru_cache(1)(_read_turn)
 
 
 def _read_tables(blobs: Blobs, manifest: BlobRef) -> list[BlobRef]:

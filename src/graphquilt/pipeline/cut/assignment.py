@@ -63,12 +63,13 @@ def assign(
 ) -> Assigned:
     """Send each node, with its arcs, to its best bid at the final prices."""
     owners = partitioning.choose(bids.bids, prices.by_partition)
-    return send(task, nodes, whereabouts, adjacency.arcs, owners, np.ones(len(owners), np.bool_))
+    everyone = np.ones(len(owners), np.bool_)
+    return Assigned(send(task, nodes, whereabouts, adjacency.arcs, owners, everyone), Owners(owners))
 
 
 def send(
     task: Task, nodes: HeldNodes, whereabouts: Whereabouts, arcs: Arcs, owners: I32, go: Mask
-) -> Assigned:
+) -> Shuffle[Members]:
     sent = np.flatnonzero(go).astype(np.int32)
     order, bounds = group(owners[sent], layout(task.spec).partitions)
     sent = sent[order]
@@ -80,4 +81,4 @@ def send(
         head_handles=take(nodes.handles, arcs.heads),
         weights=arcs.weights,
     )
-    return Assigned(Shuffle(members, bounds), Owners(owners))
+    return Shuffle(members, bounds)

@@ -63,26 +63,25 @@ def partition(spec: RunSpec) -> Partitioned:
     aside: SetAside
     if isinstance(held, kept_cut.Revised):
         prices = price(sample=joined(held.sample))
-        assigned = kept_cut.assign(
-            held.nodes, held.whereabouts, in_runs(held.arcs), held.bids, prices, labels
-        )
+        moved = kept_cut.assign(held.nodes, held.whereabouts, in_runs(held.arcs), held.bids, prices, labels)
         counts = take_census()  # All that follows waits for it.
-        packed = aside = kept_cut.pack.stashing(on_workers)(
-            sent=assigned.members,
+        packed = aside = repacked = kept_cut.pack.stashing(on_workers)(
+            sent=moved.moving,
             nodes=held.nodes,
             whereabouts=held.whereabouts,
             raw=held.arcs,
-            owners=assigned.owners,
+            owners=moved.owners,
             frame=recalled.frame,
             offered=recalled.offered,
             sizes=sizes,
             labels=labels,
         )
+        carried = repacked.carried
     else:
-        counts = take_census()
+        counts, carried = take_census(), None
         assigned, packed = _cut_anew(spec, numbered, held, recalled, labels)
         aside = set_aside_by_shard(nodes=held.nodes, raw=held.arcs, owners=assigned.owners, labels=labels)
-    last_night = read_last_night.stashing(on_workers)(packed.whereabouts) if spec.previous else None
+    last_night = read_last_night.stashing(on_workers)(packed.whereabouts, carried) if spec.previous else None
     steady = last_night.told if last_night and spec.keeps_halo else None
     chosen = set_exams(found=joined(aside.tests), labels=labels)
     about = numbered.keys, numbered.degrees, numbered.history, numbered.last_ranks

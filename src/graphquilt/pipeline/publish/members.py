@@ -12,14 +12,14 @@ from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges, renum
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Owners, Rows, Steady
-from graphquilt.pipeline.history import History, last_codes
+from graphquilt.pipeline.history import History
 from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.pack.neighbours import Answers, Askers
 from graphquilt.pipeline.pack.subgraphs import Enquiries
 from graphquilt.pipeline.publish.drift import DriftSample
 from graphquilt.pipeline.publish.ties import SentTies
 from graphquilt.pipeline.returning import Whereabouts, can_drift
-from graphquilt.pipeline.train.memory import Memory
+from graphquilt.pipeline.train.memory import Carried, Memory
 from graphquilt.pipeline.wanted import ranks_of
 
 
@@ -111,18 +111,15 @@ class LastNight(Outputs):
     memory: Memory
     """Where each member starts. One that is new or wiped has zeros, and starts among its neighbours."""
     drift: DriftSample
-    steady: Steady
     told: Shuffle[Steady]
-    """The same, for their shards."""
+    """For the members' shards."""
 
 
 @step("pack", per="partition")
-def read_last_night(task: Task, before: Whereabouts) -> LastNight:
+def read_last_night(task: Task, before: Whereabouts, carried: Carried | None) -> LastNight:
     """Read the members' published vectors. Those that have not moved are in the partition's own part."""
-    codes = last_codes(task, before.tables, before.rows)
-    drift = DriftSample.of(task, codes, before.types, before.returning, before.settled)
-    codes[before.wiped] = 0
-    memory, is_as_shown = Memory.recall(task, before, codes)
-    steady = Steady(is_as_shown & ~before.changed)
+    found = (carried or Carried.empty()).with_the_rest(task, before)
+    drift = DriftSample.of(task, found.published, before.types, before.returning, before.settled)
+    memory, is_as_shown = found.as_start(task, before)
     bounds = before.shards.searchsorted(np.arange(layout(task.spec).shards + 1))
-    return LastNight(memory, drift, steady, Shuffle(steady, bounds))
+    return LastNight(memory, drift, Shuffle(Steady(is_as_shown & ~before.changed), bounds))
