@@ -13,9 +13,10 @@ from graphquilt.dataflow.transport import Runs
 from graphquilt.kernels.columns import I32, Mask
 from graphquilt.kernels.grouping import bounds_of
 from graphquilt.method import partitioning
-from graphquilt.pipeline.common import Bids, FrameVectors, Nodes, Owners, Prices, ShardSize
+from graphquilt.pipeline.common import Bids, FrameVectors, Owners, Prices, ShardSize
 from graphquilt.pipeline.cut.assignment import Members, send
 from graphquilt.pipeline.cut.votes import FinalBids, revise
+from graphquilt.pipeline.graph_sample import Drawn
 from graphquilt.pipeline.held import Flag, Flagged, HeldNodes, RawArcs
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index import collect as patching
@@ -91,7 +92,7 @@ def pack(
     raw: RawArcs,
     owners: Owners,
     frame: Lookup[FrameVectors],
-    offered: Lookup[Nodes],
+    drawn: Drawn,
     sizes: Sequence[ShardSize],
     labels: Labels,
 ) -> Repacked:
@@ -106,5 +107,5 @@ def pack(
         Share.received(sent.members.rows, len(sizes)),
     ]
     return Repacked(
-        **vars(packed(task, shares, frame, offered, None, sizes)), **vars(aside), carried=sent.carried.rows
+        **vars(packed(task, shares, frame, drawn, None, sizes)), **vars(aside), carried=sent.carried.rows
     )

@@ -1,5 +1,7 @@
 """What a shard needs of last night's vectors. It reads them together, since each read visits every part."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from graphquilt.dataflow import Lookup, Outputs, Task, step
@@ -8,18 +10,18 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.method import handles, signatures, tuning
 from graphquilt.method.landmarks import seals_of
 from graphquilt.pipeline.common import FrameVectors, Nodes, ShardSize, Signed
-from graphquilt.pipeline.graph_sample import offer
+from graphquilt.pipeline.graph_sample import Drawn
 from graphquilt.pipeline.held import Flag, Flagged
 from graphquilt.pipeline.history import NEW, History, last_codes
 from graphquilt.pipeline.index.foresight import KnownEnds, NewRows
 from graphquilt.pipeline.index.labels import Labels
-from graphquilt.pipeline.layout import layout
 from graphquilt.pipeline.returning import Returning, can_drift, evenly
 
 
 class Recalled(Outputs):
     offered: Lookup[Nodes]
-    """The shard's landmarks, and after them a random sample of its other nodes."""
+    """The shard's landmarks."""
+    drawn: Drawn
     frame: Lookup[FrameVectors]
     """If the run continues another, last night's vectors of the landmarks. A kept cut needs no other frame.
 
@@ -40,12 +42,12 @@ def recall(
     keys: Keys,
     signed: Signed,
     history: History,
-    size: ShardSize,
+    sizes: Sequence[ShardSize],
     new: NewRows | None,
     labels: Labels,
 ) -> Recalled:
     """Lay out last night's vectors of the shard's landmarks and samples by tonight's numbers."""
-    spec, shards = task.spec, layout(task.spec).shards
+    spec, shards, size = task.spec, len(sizes), sizes[task.index]
     nodes = handles.in_shard(own.handles, task.index, shards)
     landmarks = np.arange(size.landmarks * spec.continues)
     is_trained = ~signatures.are_untrained(signed.signatures)
@@ -67,7 +69,8 @@ def recall(
         codes, np.cumsum([len(landmarks), len(turning), len(drawn)])
     )
     return Recalled(
-        offered=offer(task, Nodes(nodes), size),
+        offered=Lookup.write(task, Nodes(nodes[: size.landmarks])),
+        drawn=Drawn.from_shard(task, Nodes(nodes), sizes),
         frame=Lookup.write(task, FrameVectors(frame, seals_of(nodes[landmarks], quantization.decode(frame)))),
         for_turning=Returning(handles.numbers(nodes[turning]), of_turning),
         for_forecast=Returning(handles.numbers(nodes[drawn]), of_drawn),

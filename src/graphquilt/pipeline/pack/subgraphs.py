@@ -15,14 +15,13 @@ from graphquilt.pipeline.common import (
     FrameVectors,
     Graph,
     Links,
-    Nodes,
     Rows,
     ShardSize,
     is_landmark,
 )
 from graphquilt.pipeline.cut.assignment import Members, Probes
 from graphquilt.pipeline.frame.anchors import choose_anchors
-from graphquilt.pipeline.graph_sample import GraphSample
+from graphquilt.pipeline.graph_sample import Drawn, GraphSample
 from graphquilt.pipeline.returning import Whereabouts
 from graphquilt.pipeline.wanted import ask, number_rows
 
@@ -100,19 +99,19 @@ def pack(
     task: Task,
     sent: Shuffle[Members],
     frame: Lookup[FrameVectors],
-    offered: Lookup[Nodes],
+    drawn: Drawn,
     links: Lookup[Links] | None,
     sizes: Sequence[ShardSize],
 ) -> Packed:
     """Put together the partition's nodes and arcs, and its anchors with their frame vectors."""
-    return packed(task, [Share.received(sent.rows, len(sizes))], frame, offered, links, sizes)
+    return packed(task, [Share.received(sent.rows, len(sizes))], frame, drawn, links, sizes)
 
 
 def packed(
     task: Task,
     shares: Sequence[Share],
     frame: Lookup[FrameVectors],
-    offered: Lookup[Nodes],
+    drawn: Drawn,
     links: Lookup[Links] | None,
     sizes: Sequence[ShardSize],
 ) -> Packed:
@@ -121,7 +120,7 @@ def packed(
         return nodes, np.split(rows, np.cumsum([len(each) for each in others[:-1]], dtype=np.int64))
 
     own, places = numbered(np.empty(0, np.int64), [each.members for each in shares])
-    sample = GraphSample.draw(task, offered, sizes)
+    sample = GraphSample.received(task, drawn, sizes)
     nearby, arcs_in = _with_landmarks(own, shares, sizes)
     subgraph, anchors, sample = choose_anchors(nearby, arcs_in, len(own), sample, frame, links, sizes)
     ends = [each.rows[np.flatnonzero(each.arcs_in)] for each in shares]

@@ -72,7 +72,7 @@ def partition(spec: RunSpec) -> Partitioned:
             raw=held.arcs,
             owners=moved.owners,
             frame=recalled.frame,
-            offered=recalled.offered,
+            drawn=recalled.drawn,
             sizes=sizes,
             labels=labels,
         )
@@ -144,7 +144,13 @@ def _index(
         labels=labels,
     )
     recalled = recall(
-        numbered.marked, numbered.keys, numbered.signed, numbered.history, numbered.size, new_rows, labels
+        numbered.marked,
+        numbered.keys,
+        numbered.signed,
+        numbered.history,
+        every(numbered.size),
+        new_rows,
+        labels,
     )
     take_census = partial(
         census,
@@ -203,7 +209,7 @@ def _cut_anew(
     prices = price(sample=joined(last.sample))
     assigned = assign(held.nodes, held.whereabouts, adjacency, last.bids, prices)
     packed = pack(
-        sent=assigned.members, frame=frame.vectors, offered=recalled.offered, links=linked.links, sizes=sizes
+        sent=assigned.members, frame=frame.vectors, drawn=recalled.drawn, links=linked.links, sizes=sizes
     )
     return assigned, packed
 
