@@ -127,7 +127,6 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         signed=numbered.signed,
         imprints=numbered.imprints,
         labels=labels,
-        after=ranking,
     )
     vectors = every(published.vectors)
     inspected = inspect(

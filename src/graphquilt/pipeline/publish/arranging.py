@@ -1,7 +1,7 @@
 """Giving each of a partition's nodes its row in the part.
 
-This is done before the run is scored, so that the directory need not wait for the vectors to be written. So
-the cells' bands of bias are those of the usual ranking. Their highest biases are of the fitted one.
+This is done before the run is scored, so that the directory and the queries can be written meanwhile. The
+cells' bands of bias are therefore those of the usual ranking. Their highest biases are of the fitted one.
 """
 
 from typing import NamedTuple, Self

@@ -133,13 +133,8 @@ def write_directory(
     signed: Signed,
     imprints: Sample,
     labels: Labels,
-    after: Ranking,
 ) -> Listed:
-    """Check that each of the shard's nodes has one vector, and write under its key where that is.
-
-    It waits for the ranking, as `publish` does, only so that its tasks queue behind those. They have little
-    to read, and so can go to the machines that are first to finish their partitions.
-    """
+    """Check that each of the shard's nodes has one vector, and write under its key where that is."""
     shape = layout(task.spec)
     places, bounds = spread(owners.partitions, shape.partitions)
     if not np.array_equal(bounds, listings.bounds):
