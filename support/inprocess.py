@@ -115,7 +115,7 @@ class Run:
             if replan := self.results[step.name][0].replan:
                 names = list(self.steps)
                 kept = names[: names.index(PARTITION_STEP) + 1] if replan.keeps_saved else []
-                results = {name: self.results[name] for name in kept}
+                results = {name: self.results[name] for name in kept if replan.spec.cache == self.spec.cache}
                 self.spec, self.results, self.seconds, self.peaks = replan.spec, results, {}, {}
                 vars(self).pop("steps", None)
                 return self.finish(replace, until, before)

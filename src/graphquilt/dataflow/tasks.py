@@ -40,6 +40,8 @@ class CacheUse(Frozen):
     """Whether those were a run's partitions, and not its shards."""
     on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
     """Whether each part has a worker of its own from night to night, as on a cluster of ours."""
+    stale: str = Field(default="", exclude_if=lambda bits: not bits)
+    """In hexadecimal, a bit for the origin of each split in which a step has found a newly erased node."""
 
 
 class Debt(Frozen):
@@ -161,7 +163,7 @@ class Replan:
     keeps_saved: bool = False
     """Whether only the steps after the saved one are done again. `spec` must then change no other's bytes.
 
-    If it gives up the cache, the steps before the saved one are done again too.
+    If it gives up any of the cache, the steps before the saved one are done again too.
     """
 
 

@@ -62,7 +62,7 @@ class CheckedRows(NamedTuple):
     malformed: Sequence[text.Malformed]
     """The lines that were skipped for their number of fields."""
     erased: dict[InputColumn, pa.Array]
-    """Like `columns`, the rows that were left out for nodes erased since the last run."""
+    """Like `columns`, the rows that were left out only for nodes erased since the last run."""
 
 
 def read_split(
@@ -74,9 +74,12 @@ def read_split(
 
 
 def read_excerpt(blobs: Blobs, excerpt: Excerpt, *, keeps_undated: bool = False) -> CheckedRows:
-    erased, new = excerpt.erased.read(blobs) if excerpt.erased else (None, None)
+    erased = earlier = None
+    if pinned := excerpt.erased:
+        erased, new = pinned.read(blobs)
+        earlier = erased.until(pinned.before) if new else None
     return checked_rows(
-        excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated, erased=erased, counted=new
+        excerpt.file.reader(blobs), excerpt, keeps_undated=keeps_undated, erased=erased, earlier=earlier
     )
 
 
@@ -86,9 +89,12 @@ def checked_rows(
     *,
     keeps_undated: bool = False,
     erased: Erased | None = None,
-    counted: Erased | None = None,
+    earlier: Erased | None = None,
 ) -> CheckedRows:
-    """With `keeps_undated`, a row that has no usable time is within the window, and is not bad."""
+    """With `keeps_undated`, a row that has no usable time is within the window, and is not bad.
+
+    If the `earlier` erasures are given, the rows that only the others leave out are counted.
+    """
     name = excerpt.file.name
     if excerpt.delimiter:
         table, malformed = text.read_lines(read, excerpt)
@@ -147,9 +153,9 @@ def checked_rows(
     if erased and tally.example:  # It is recorded, and a bad row may be an erased node's.
         tally = tally.model_copy(update={"example": f"one in {name}, unquoted since nodes have been erased"})
     if erased and (are_erased := _touching(erased, columns, excerpt)).any():
-        if counted:
+        if earlier is not None:
             gone = _where(columns, are_erased)
-            gone = _where(gone, _touching(counted, gone, excerpt))
+            gone = _where(gone, ~_touching(earlier, gone, excerpt))
             relations = gone.get("relation", pa.repeat("", len(next(iter(gone.values())))))
             counts = relations.value_counts().to_pylist()
             tally = tally.model_copy(update={"erased": {each["values"]: each["counts"] for each in counts}})

@@ -88,6 +88,11 @@ class Snapshot(Frozen):
     def has_new_erasures(self) -> bool:
         return self.erased != self.erased_before
 
+    @property
+    def is_counted(self) -> bool:
+        """Whether its splits' rows are counted and sampled. Without times, only erasures need that."""
+        return self.has_times or bool(self.erased) or self.has_new_erasures
+
 
 class Declared(Frozen):
     """What a table's description tells the checks, and the tasks that read it."""
@@ -140,7 +145,7 @@ class Excerpt(Frozen):
 
 
 class Identity(NamedTuple):
-    """Two splits with the same identity have the same rows."""
+    """Two splits with the same identity have the same rows, before any are erased."""
 
     digest: str
     """It is empty if a file has no checksum."""
@@ -162,7 +167,6 @@ class Split(Frozen):
     def identity(self) -> Identity:
         apart: dict[str, Any] = {"settings": {"since", "until"}, "file": {"extents"}, "erased": True}
         text = self.model_dump_json(exclude={"excerpts": {"__all__": apart}, "of_its_table": True})
-        text += erased.digest if (erased := self.excerpts[0].erased) else ""
         is_pinned = all(excerpt.file.checksum for excerpt in self.excerpts)
         digest = xxhash.xxh3_128_hexdigest(text.encode()) * is_pinned
         return Identity(digest, Window.of(self.excerpts[0].settings))

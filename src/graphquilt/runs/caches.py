@@ -47,11 +47,13 @@ def _suits(previous: RunRecord, run: RunRecord) -> bool:
             each.code_version,
             load_pipeline().layout(each.spec).shards,
             each.spec.snapshot.has_times,
+            each.spec.snapshot.is_counted,
             settings,
         )
 
     # The stamps of the kept splits come from the previous run's own blobs.
-    return not (run.terms.reread or run.spec.lost) and terms(previous) == terms(run)
+    is_next = previous.spec.snapshot.erased == run.spec.snapshot.erased_before
+    return is_next and not (run.terms.reread or run.spec.lost) and terms(previous) == terms(run)
 
 
 def leave(blobs: Blobs, run: RunRecord, results: Sequence[tuple[Step, Sequence[Result]]]) -> BlobRef | None:

@@ -1,7 +1,8 @@
 """The index stage: give every node a number, and bring its edges to its holder.
 
 origins    tells which splits the cache has already
-parse      reads the others
+stale      finds those of them that have a newly erased node
+parse      reads those, and the ones that it lacks
 labels     agrees on the graph's types and relations
 roll       lets the parts of the cache learn of their nodes
 kept       surveys their arcs

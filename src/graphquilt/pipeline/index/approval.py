@@ -10,6 +10,7 @@ from graphquilt.pipeline.index.dated import Excused
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
 from graphquilt.pipeline.index.reserve import unseen_last_night
+from graphquilt.pipeline.index.stale import Unaffected
 from graphquilt.pipeline.layout import layout
 
 
@@ -18,7 +19,9 @@ class Approved(Facts):
 
 
 @step("index", per="run")
-def approve(task: Task, labels: Labels, counts: NodeCounts, excused: Excused | None) -> Approved | Replan:
+def approve(
+    task: Task, labels: Labels, counts: NodeCounts, excused: Excused | None, _: Unaffected | None
+) -> Approved | Replan:
     """Check that the layout has room for the nodes, and that the run can continue the last one as planned."""
     counted = task.spec.model_copy(update={"nodes": sum(counts.by_type_code)})
     needed = layout(counted)

@@ -4,7 +4,7 @@ Nothing is ever subtracted. A kept key stays if some kept arc or some `Mentions`
 """
 
 from dataclasses import replace
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 import pyarrow as pa
@@ -35,6 +35,10 @@ class Mentions(Columns):
 
     nodes: I32
     origins: I32
+
+    @classmethod
+    def kept(cls, task: Task) -> Self:
+        return read_columns(task.blobs, cls, [cache.left_for(task, "number.mentions")])
 
 
 class Directory(NamedTuple):
@@ -74,7 +78,7 @@ def patch_directory(
     origins = codes.origins[np.searchsorted(sent.bounds, unconnected, side="right") - 1]
     summed_up, mentioned = of_sent, of_sent[unconnected]
     if kept:
-        mentions = read_columns(task.blobs, Mentions, [cache.left_for(task, "number.mentions")])
+        mentions = Mentions.kept(task)
         mentions = mentions.where(labels.are_live(mentions.origins))
         summaries.append(replace(kept, relations=take(labels.kept_relations, kept.relations)))
         summed_up = np.append(of_sent, take(rows_of_kept, kept.ranks))

@@ -177,6 +177,13 @@ def _undated_relations(split: SplitFacts) -> list[str]:
     return [name for name in counts if is_mixed or name not in split.dated_relations]
 
 
+def _for_later_nights(split: SplitFacts) -> SplitFacts:
+    """Its erased rows excuse a loss only once."""
+    if not split.tally.erased:
+        return split
+    return split.model_copy(update={"tally": split.tally.model_copy(update={"erased": {}})})
+
+
 def _reach(spec: RunSpec, splits: Sequence[SplitFacts], starts: dict[str, int], period: Period) -> Reach:
     keeps = {each.feed: each.keep for split in splits if (each := split.tally.declared).feed and each.keep}
     dated: dict[str, list[SplitFacts]] = {split.tally.table: [] for split in splits}
@@ -265,7 +272,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         last_axes=Axes.read(task.blobs, task.spec.axes_from or task.spec.previous, task.spec.lost)
         if task.spec.previous
         else NO_AXES,
-        kept=KeptLabels(splits=splits, relations=labels.relations_with_edges),
+        kept=KeptLabels(splits=list(map(_for_later_nights, splits)), relations=labels.relations_with_edges),
         origins=Origins(
             by_split=[split.origin for split in splits],
             by_partition=task.spec.keeps_cut,

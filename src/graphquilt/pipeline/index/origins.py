@@ -1,9 +1,11 @@
 """Telling which of tonight's splits the cache has already.
 
 A split gets a number when it is read, which is the *origin* of its edges. It keeps that while its files stay
-the same, and the window on time cuts it alike. The edges of any other origin are dropped from the cache.
+the same, the window on time cuts it alike, and none of its nodes is erased. The edges of any other origin are
+dropped from the cache.
 """
 
+from collections.abc import Collection
 from itertools import count
 from typing import Final, NamedTuple, Self
 
@@ -50,11 +52,12 @@ class Matching(NamedTuple):
     """How many splits that had."""
 
 
-def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef) -> CacheUse | None:
-    """How a run would use this cache, if that is worthwhile."""
+def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef, stale: Collection[int] = ()) -> CacheUse | None:
+    """How a run would use this cache, if that is worthwhile without the splits of the `stale` origins."""
     parts = cache.contents(blobs, index).get(KEPT_ARCS)
     last = Origins.read(blobs, index)
-    found = _match(blobs, spec.snapshot, last.by_split)
+    bits = format(sum(1 << origin for origin in stale), "x") if stale else ""
+    found = _match(blobs, spec.snapshot, last.by_split, bits)
     if not parts or len(found.kept) < _LEAST_KEPT_SHARE * found.last_night:
         return None
     return CacheUse(
@@ -62,18 +65,24 @@ def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef) -> CacheUse | None:
         new_splits=len(found.new),
         parts=len(parts),
         by_partition=last.by_partition,
+        stale=bits,
     )
 
 
 def matching(task: Task) -> Matching:
     snapshot = task.spec.snapshot
-    if task.spec.cache:
-        return _match(task.blobs, snapshot, Origins.read(task.blobs, task.spec.cache.index).by_split)
+    if use := task.spec.cache:
+        return _match(task.blobs, snapshot, Origins.read(task.blobs, use.index).by_split, use.stale)
     return Matching(kept={}, new=[(split, split) for split in range(snapshot.splits)], last_night=0)
 
 
-def _match(blobs: Blobs, snapshot: Snapshot, origins: list[Origin]) -> Matching:
-    place_of = {origin.identity: place for place, origin in enumerate(origins) if origin.identity}
+def _match(blobs: Blobs, snapshot: Snapshot, origins: list[Origin], stale: str) -> Matching:
+    bits = int(stale or "0", 16)
+    place_of = {
+        origin.identity: place
+        for place, origin in enumerate(origins)
+        if origin.identity and not bits >> origin.number & 1
+    }
     kept = {
         split: place_of[identity]
         for split, (identity, window, _) in enumerate(read_identities(blobs, snapshot))

@@ -142,11 +142,11 @@ def _as_arcs(edges: SplitEdges, nodes: int) -> ArcsByTail:
 
 
 def _to_count(read: "_Read", snapshot: Snapshot) -> Iterator[Edges]:
-    """Without times, only the night after an erasure has any. Those of a state count as if they had none."""
+    """Those of a state count as if they had none."""
     facts, _, _, edges, ends, types = read
     names = [use.name for use in facts.types]
     is_dated = snapshot.has_times and not facts.tally.declared.is_state
-    for block in blocks_of(len(edges.relations) * (snapshot.has_times or snapshot.has_new_erasures)):
+    for block in blocks_of(len(edges.relations) * snapshot.is_counted):
         times = edges.times[block] if is_dated else np.full(len(edges.relations[block]), UNDATED)
         yield Edges(
             relations=hashes_of(list(facts.relations), edges.relations[block]),

@@ -27,6 +27,7 @@ from graphquilt.pipeline.index.numbering import NodeCounts, Numbered, number
 from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
+from graphquilt.pipeline.index.stale import drop_stale, find_erased, trace_erased
 from graphquilt.pipeline.index.stamps import Checked, check_stamps
 from graphquilt.pipeline.meeting import Met, meet
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
@@ -110,6 +111,11 @@ def _index(
     spec: RunSpec,
 ) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Recalled, Callable[[], Census]]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
+    has_times, has_new_erasures = spec.snapshot.has_times, spec.snapshot.has_new_erasures
+    unaffected = None
+    if has_new_erasures and spec.cache and not spec.cache.stale:
+        erasures = joined(find_erased())
+        unaffected = drop_stale(erasures, joined(trace_erased(erasures)))  # All that follows waits for it.
     parsed = parse()
     identities = identify() if spec.cache and not spec.cache.by_partition else None
     stock = take_stock() if spec.cache else None
@@ -129,13 +135,12 @@ def _index(
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
     forwarded = forward(renumbered, identities if spec.keeps_cut else None, labels) if renumbered else None
     compared = excused = None
-    has_times, has_new_erasures = spec.snapshot.has_times, spec.snapshot.has_new_erasures
-    if has_times or has_new_erasures:
-        merged = joined(merge_days(new=parsed.counts, stock=stock if has_times else None).by_table)
+    if spec.snapshot.is_counted:
+        merged = joined(merge_days(new=parsed.counts, stock=stock).by_table)
         compared = compare_days(labels=labels, merged=merged) if has_times else None
-        excused = count_erased(labels=labels, merged=merged) if has_new_erasures else None
+        excused = count_erased(labels=labels, merged=merged) if has_new_erasures or not has_times else None
     new_rows = compared.new_rows if compared and spec.follows else None
-    approved = approve(labels=labels, counts=total(numbered.counts), excused=excused)
+    approved = approve(labels, total(numbered.counts), excused, unaffected)
     held = (kept_cut.collect if spec.keeps_cut else collect_by_shard)(
         announced=numbered.announced,
         routed=routed.arcs,
