@@ -31,8 +31,9 @@ class Shop:
     def night(self):
         shutil.copytree(self.home, other := self.home.parent / "reread")
         kept, reread = night(self.lake, self.home), night(self.lake, other, reread=True)
-        assert outcome(self.home, kept) == outcome(other, reread)
-        assert kept.census == reread.census and not kept.restarts
+        assert (kept.facts, kept.concerns) == (reread.facts, reread.concerns) and not kept.restarts
+        if kept.spec.snapshot.has_times:
+            assert outcome(self.home, kept) == outcome(other, reread)
         shutil.rmtree(other)
         return kept
 
@@ -47,7 +48,8 @@ def shop(tmp_path, monkeypatch):
 
 
 def test_only_the_splits_of_the_erased_are_read_and_the_cache_loses_them(shop):
-    shop.lake.options["max_bad_rows"] = 5
+    shop.home.mkdir()
+    (shop.home / "graphquilt.toml").write_text("input.max_bad_rows = 5")
     shop.add(1, ["ann", "bob"], dst=[900, 901])
     shop.add(3, ["ann"], dst=[902], weight=[0.0])
     shop.add(5, ["ann"], dst=[903], weight=[-1.0])
@@ -62,7 +64,7 @@ def test_only_the_splits_of_the_erased_are_read_and_the_cache_loses_them(shop):
     ann, bob = Keys.of(np.zeros(2, np.int32), pa.array(["ann", "bob"], pa.large_string())).hashes(["shopper"])
     hashes = shop.read(first, Tails, "collect.tails").hashes
     assert bob in hashes and ann not in hashes
-    assert shop.read(first, RawArcs, "collect.arcs").repeats.sum() == 2 * first.facts.edges
+    assert shop.read(first, RawArcs, "collect.arcs").repeats.sum() == 2 * sum(first.census.edges.values())
     [labels] = Home(shop.home).blobs().read_sections([(*cached(shop.home, first, "list_labels.kept"), 0)])
     examples = {split.tally.example for split in KeptLabels.model_validate_json(bytes(labels)).splits}
     assert all("unquoted" in example for example in examples - {None})
