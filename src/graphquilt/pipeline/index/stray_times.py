@@ -9,11 +9,12 @@ It also ends before a *pause*, unless the rows after that are many, or go on as 
 """
 
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.kernels.columns import I64
+from graphquilt.kernels.columns import I64, Mask
 from graphquilt.method.recency import DAY, UNDATED
 from graphquilt.settings import Frozen
 
@@ -34,6 +35,8 @@ _LONGEST_PROBATION = 14 * DAY
 _FLOOD = 10
 _FEWEST_ROWS_AFTER_A_FLOOD = 100
 _ROWS_FOR_EACH_MILESTONE = 8
+_AT_ONCE = 4096
+"""So many milestones are tried at a time. A large lake has millions, and nearly always ends with its last."""
 
 
 class Milestones(Frozen):
@@ -65,12 +68,10 @@ class Milestones(Frozen):
     @classmethod
     def merged(cls, some: Sequence["Milestones"]) -> Self:
         """About as few as one split would have for all their rows."""
-        every = np.array(
-            [each for own in some for each in zip(own.times, own.rows, own.since, strict=True)], np.int64
-        )
-        if not len(every):
+        every = _columns(some)
+        if not every.size:
             return cls(times=[], rows=[], since=[])
-        times, rows, since = every[np.argsort(-every[:, 0], kind="stable")].T
+        times, rows, since = every[:, np.argsort(-every[0], kind="stable")]
         later, silences = rows.cumsum() - rows, np.append(0, np.minimum.accumulate(since)[:-1] - times[1:])
         places, first = [], 0
         while first < len(times):
@@ -87,6 +88,14 @@ class Milestones(Frozen):
         return sum(rows for time, rows in zip(self.times, self.rows, strict=True) if after < time <= until)
 
 
+def _columns(some: Sequence[Milestones]) -> I64:
+    """The times of all these, above their rows and their `since`."""
+    columns = (
+        chain.from_iterable(getattr(each, name) for each in some) for name in ("times", "rows", "since")
+    )
+    return np.stack([np.fromiter(column, np.int64) for column in columns])
+
+
 class End(NamedTuple):
     time: int
     strays: int
@@ -98,12 +107,10 @@ def end_of_log(splits: Sequence[Milestones], trusted_until: int = UNDATED, *, le
 
     Near the limit the milestones are too coarse to decide alike every night. A `lenient` end is clear of it.
     """
-    times = np.array([time for milestones in splits for time in milestones.times], np.int64)
+    times, rows, since = _columns(splits)
     if not len(times):
         return End(UNDATED, 0)
     order = np.argsort(times, kind="stable")
-    rows = np.array([count for milestones in splits for count in milestones.rows], np.int64)
-    since = np.array([time for milestones in splits for time in milestones.since], np.int64)
     log = _Log(times[order], since[order], np.append(0, rows[order].cumsum()))
     if ((times > 0) & (times < _YEAR_2200)).any():
         log = log.after(0)  # However many rows have a placeholder from the past, the others go on from it.
@@ -152,12 +159,9 @@ class _Log(NamedTuple):
         return np.asarray(np.minimum.accumulate(self.since[::-1])[::-1][1:] - self.times[:-1])
 
     def end(self, died_down: int) -> int:
-        is_end = self.times < _YEAR_2200
-        rows = self.rows_until(self.times)
-        for span in _SPANS:
-            before = self.rows_until(self.times - span)
-            is_end &= died_down * (rows - before) >= before - self.rows_until(self.times - 4 * span)
-        end = int(self.times[is_end][-1] if is_end.any() else self.times[-1])
+        latest_first = np.split(self.times[::-1], range(_AT_ONCE, len(self.times), _AT_ONCE))
+        ends = (time for some in latest_first for time in some[self._are_alive(some, died_down)])
+        end = int(next(ends, self.times[-1]))
 
         rest = self.after(end)
         if rest.rows >= _FEWEST_ROWS_AFTER_A_FLOOD and self._floods_at(end):
@@ -165,6 +169,14 @@ class _Log(NamedTuple):
             if first - end < last - first and last < _YEAR_2200:
                 return last
         return end
+
+    def _are_alive(self, times: I64, died_down: int) -> Mask:
+        is_alive = times < _YEAR_2200
+        rows = self.rows_until(times)
+        for span in _SPANS:
+            before = self.rows_until(times - span)
+            is_alive &= died_down * (rows - before) >= before - self.rows_until(times - 4 * span)
+        return is_alive
 
     def before_a_pause(self, *, lenient: bool) -> "_Log":
         """Without the rows that follow a pause, if they are a minority and the log has not resumed."""
