@@ -13,12 +13,14 @@ from graphquilt.pipeline.index.distinct import Fingerprints, Shares, count_disti
 from graphquilt.pipeline.index.foresight import KnownEnds, NewRows, foreseen, misplaced
 from graphquilt.pipeline.index.labels import Labels
 from graphquilt.pipeline.index.numbering import NodeCounts
+from graphquilt.storage.blobs import BlobRef
 
 
 @step("index", per="run")
 def census(
     task: Task,
     _: Approved,
+    _stamps: Sequence[BlobRef],
     labels: Labels,
     counts: NodeCounts,
     tonight: Sample,
@@ -30,7 +32,10 @@ def census(
     new_edges: Sequence[Fingerprints],
     kept_edges: Sequence[Fingerprints],
 ) -> Census | Replan:
-    """Report the size of the graph, so that the driver knows early if tonight's looks wrong."""
+    """Report the size of the graph, so that the driver knows early if tonight's looks wrong.
+
+    It waits for the stamps, so that training does. They are made from the previous run's.
+    """
     has_lost_rows = bool(counts.shards_with_erasures or (dated and dated.has_lost_rows))
     if replan := plan_to_forget(task.spec, labels, has_lost_rows=has_lost_rows):
         return replan  # Some losses show only in the counts by day, which `approve` does not wait for.

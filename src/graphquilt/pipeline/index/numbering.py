@@ -81,7 +81,7 @@ def number(
     task: Task,
     sent: Shuffle[SplitKeys],
     kept: Shuffle[KeptSummaries] | None,
-    losses: Shuffle[Losses],
+    losses: Shuffle[Losses] | None,
     rolls: Shuffle[Wanted] | None,
     labels: Labels,
     codes: LabelCodes,
@@ -111,7 +111,7 @@ def number(
     has_edges, is_trained = all_degrees > 0, degrees > 0
     signed.signatures[~is_trained] = signatures.NO_EDGES
     hashes = keys.hashes(list(labels.types))
-    erased = Erased.of(task, losses.rows, labels.reach, hashes)
+    erased = Erased.of(task, losses, labels.reach, hashes)
     have_old_rows = first_times <= labels.reserve.last_time
     history, changes = compare_with_last_run(
         last, last_rows, all_degrees, by_relation.relation_counts, signed, erased.nodes, have_old_rows

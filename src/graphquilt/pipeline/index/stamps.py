@@ -9,7 +9,7 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from graphquilt.dataflow import Kept, Outputs, Shuffle, Task, step
+from graphquilt.dataflow import Kept, Shuffle, Task, step
 from graphquilt.dataflow.transport import pack_sections, unpack_sections
 from graphquilt.kernels.columns import I64, Mask
 from graphquilt.method.expiry import Reach
@@ -18,34 +18,34 @@ from graphquilt.pipeline.history import last_run, last_shards
 from graphquilt.pipeline.index.kept import Stock
 from graphquilt.pipeline.layout import layout
 from graphquilt.storage.blobs import BlobRef
-
-
-class Checked(Outputs):
-    stamps: Kept[BlobRef]
-    losses: Shuffle[Losses]
-    """By the shards of their nodes. Those of expired rows are among them."""
+from graphquilt.storage.formats import Bytes
 
 
 @step("index", per="shard")
-def check_stamps(task: Task, new: Shuffle[PackedStamps], stock: Stock | None) -> Checked:
-    """Look for the stamps of the splits that have gone among those of the splits that have come."""
-    shards = layout(task.spec).shards
-    places = stock.places if stock else [-1] * task.spec.snapshot.splits
-    compares = task.spec.continues and _has_stamps(task)
-    last = _last_sections(task) if compares or stock else []
+def find_losses(task: Task, new: Shuffle[PackedStamps], stock: Stock | None) -> Shuffle[Losses]:
+    """Look for the stamps of the splits that have gone among those of the splits that have come.
+
+    The losses go to the shards of their nodes. Those of expired rows are among them.
+    """
+    shards, staying = layout(task.spec).shards, set(stock.places if stock else ())
+    last = _last_sections(task) if _has_stamps(task) else []
     gone = Stamps.empty()
-    if compares:
-        staying = set(places)
-        left = [section for place, section in enumerate(last) if place not in staying]
-        gone = unpack_sections(PackedStamps, left).rows.unpacked() if left else gone
+    if left := [section for place, section in enumerate(last) if place not in staying]:
+        gone = unpack_sections(PackedStamps, task.blobs.read_sections(left)).rows.unpacked()
         gone = gone.where(shares_of(gone.mixes, shards) == task.index).without(new.rows.unpacked())
-    came = iter(pack_sections(new))
-    sections = [last[place] if place >= 0 else next(came) for place in places]
     losses = Losses.of(gone)
-    return Checked(
-        stamps=task.blobs.put_sections(task.space, sections, task.index),
-        losses=Shuffle.by(losses, shares_of(losses.ends, shards), shards),
-    )
+    return Shuffle.by(losses, shares_of(losses.ends, shards), shards)
+
+
+@step("index", per="shard")
+def check_stamps(task: Task, new: Shuffle[PackedStamps], stock: Stock | None) -> Kept[BlobRef]:
+    """Join the sections of the splits that stay with the new ones. Numbering does not wait for this."""
+    sections: Sequence[Bytes] = pack_sections(new)
+    if stock:
+        last, came = _last_sections(task), iter(sections)
+        kept = iter(task.blobs.read_sections([last[place] for place in stock.places if place >= 0]))
+        sections = [next(kept if place >= 0 else came) for place in stock.places]
+    return task.blobs.put_sections(task.space, sections, task.index)
 
 
 def _has_stamps(task: Task) -> bool:
@@ -53,10 +53,10 @@ def _has_stamps(task: Task) -> bool:
     return last_run(task).has_stamps and not task.spec.lost
 
 
-def _last_sections(task: Task) -> Sequence[memoryview]:
+def _last_sections(task: Task) -> list[tuple[BlobRef, int]]:
     """With a cache, the shards are as they were, and so there is one for each of the last run's splits."""
     refs = [shard.stamps for _, shard in last_shards(task) if shard.stamps]
-    return task.blobs.read_sections([(ref, split) for ref in refs for split in range(ref.count)])
+    return [(ref, split) for ref in refs for split in range(ref.count)]
 
 
 class Erased(NamedTuple):
@@ -66,9 +66,9 @@ class Erased(NamedTuple):
     nodes: Mask
 
     @classmethod
-    def of(cls, task: Task, losses: Losses, reach: Reach, key_hashes: I64) -> Self:
+    def of(cls, task: Task, losses: Shuffle[Losses] | None, reach: Reach, key_hashes: I64) -> Self:
         """After a run without stamps, any row may have."""
-        if not (task.spec.continues and _has_stamps(task)):
+        if not (losses and _has_stamps(task)):
             return cls(task.spec.continues, np.full(len(key_hashes), task.spec.continues))
-        erased = losses.but_for(reach.expired_since(last_run(task).reach))
+        erased = losses.rows.but_for(reach.expired_since(last_run(task).reach))
         return cls(len(erased.ends) > 0, erased.among(key_hashes))

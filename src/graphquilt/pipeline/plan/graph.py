@@ -28,12 +28,13 @@ from graphquilt.pipeline.index.parse import parse
 from graphquilt.pipeline.index.roll import identify
 from graphquilt.pipeline.index.route import route
 from graphquilt.pipeline.index.stale import drop_stale, find_erased, trace_erased
-from graphquilt.pipeline.index.stamps import Checked, check_stamps
+from graphquilt.pipeline.index.stamps import check_stamps, find_losses
 from graphquilt.pipeline.meeting import Met, meet
 from graphquilt.pipeline.pack.subgraphs import Packed, pack
 from graphquilt.pipeline.publish.edges import SetAside, set_aside_by_shard
 from graphquilt.pipeline.publish.exams import Chosen, set_exams
 from graphquilt.pipeline.publish.members import Introduced, LastNight, introduce, read_last_night
+from graphquilt.storage.blobs import BlobRef
 
 
 class Partitioned(NamedTuple):
@@ -41,7 +42,7 @@ class Partitioned(NamedTuple):
 
     listed: Listed
     numbered: Numbered
-    checked: Checked
+    stamps: BlobRef
     compared: Compared | None
     census: Census
     recalled: Recalled
@@ -55,7 +56,7 @@ class Partitioned(NamedTuple):
 
 def partition(spec: RunSpec) -> Partitioned:
     # Index: give every node a number, and bring its edges to its holder.
-    listed, numbered, checked, compared, held, recalled, take_census = _index(spec)
+    listed, numbered, stamps, compared, held, recalled, take_census = _index(spec)
 
     # Cut and pack: give every node to one partition, with its arcs and all that is to be published of it.
     on_workers = spec.cache is not None and spec.cache.on_workers
@@ -94,7 +95,7 @@ def partition(spec: RunSpec) -> Partitioned:
     return Partitioned(
         listed,
         numbered,
-        checked,
+        stamps,
         compared,
         counts,
         recalled,
@@ -109,7 +110,7 @@ def partition(spec: RunSpec) -> Partitioned:
 
 def _index(
     spec: RunSpec,
-) -> tuple[Listed, Numbered, Checked, Compared | None, Collected, Recalled, Callable[[], Census]]:
+) -> tuple[Listed, Numbered, BlobRef, Compared | None, Collected, Recalled, Callable[[], Census]]:
     """The new splits are read, and the cache has the edges of the others. Without it, every split is new."""
     has_times, has_new_erasures = spec.snapshot.has_times, spec.snapshot.has_new_erasures
     unaffected = None
@@ -122,11 +123,12 @@ def _index(
     kept = survey_kept(identities=identities, stock=stock) if stock else None
     listed = list_labels(new=every(parsed.labels))
     labels = listed.labels
-    checked = check_stamps(new=parsed.stamps, stock=stock)
+    losses = find_losses(new=parsed.stamps, stock=stock) if spec.continues else None
+    stamps = check_stamps(new=parsed.stamps, stock=stock)
     numbered = number(
         sent=parsed.keys,
         kept=kept.summaries if kept else None,
-        losses=checked.losses,
+        losses=losses,
         rolls=kept.roll if kept else None,
         labels=labels,
         codes=listed.codes,
@@ -160,6 +162,7 @@ def _index(
     take_census = partial(
         census,
         approved,
+        every(stamps),
         labels=labels,
         counts=total(numbered.counts),
         tonight=joined(numbered.imprints),
@@ -171,7 +174,7 @@ def _index(
         new_edges=every(routed.fingerprints),
         kept_edges=every(kept.fingerprints) if kept else (),
     )
-    return listed, numbered, checked, compared, held, recalled, take_census
+    return listed, numbered, stamps, compared, held, recalled, take_census
 
 
 def _cut_anew(

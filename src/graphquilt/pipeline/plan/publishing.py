@@ -83,7 +83,7 @@ def examine(spec: RunSpec, graph: Partitioned, embedded: Embedded) -> Examined:
 
 def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Examined) -> Concluded:
     """Each partition writes its vectors, each shard says where they are, and a manifest names it all."""
-    listed, numbered, checked, compared, counts = graph[:5]
+    listed, numbered, stamps, compared, counts = graph[:5]
     packed, introduced, last_night = graph.packed, graph.introduced, graph.last_night
     addresses = introduced.addresses
     labels, night = listed.labels, listed.night
@@ -141,7 +141,7 @@ def conclude(spec: RunSpec, graph: Partitioned, embedded: Embedded, examined: Ex
         vectors=vectors,
         degrees=every(directory.degrees),
         signatures=every(directory.signatures),
-        stamps=every(checked.stamps),
+        stamps=every(stamps),
         queries=every(queries) if queries else None,
         memories=every(embedded.memory),
         memory_rows=every(published.memory_rows),
