@@ -254,7 +254,7 @@ def comparison(ledger: Ledger, run: RunRecord, other: RunRecord) -> tuple[checks
     ours = replace(_figures(ledger, run), unrelated=unrelated)
     snapshot = run.spec.snapshot
     has_new_erasures = snapshot.has_new_erasures and other.spec.snapshot.erased == snapshot.erased_before
-    if ours.census and not has_new_erasures:  # The cache has kept an earlier night's counts.
+    if ours.census and not has_new_erasures:  # Its counts are of erasures since another run.
         tables = [each.model_copy(update={"erased": {}}) for each in ours.census.tables]
         ours = replace(ours, census=ours.census.model_copy(update={"tables": tables}))
     if run.forgot:
