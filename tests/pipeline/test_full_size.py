@@ -27,7 +27,15 @@ SHARDS = 4096
 
 @pytest.mark.parametrize(
     ("edges", "shards", "partitions"),
-    [(20e6, 32, 32), (300e6, 128, 128), (1e9, 256, 512), (4e9, 1024, 1024), (40e9, SHARDS, 8192)],
+    [
+        (20e6, 32, 32),
+        (300e6, 128, 128),
+        (1e9, 256, 512),
+        (4e9, 1024, 1024),
+        (40e9, SHARDS, 8192),
+        (42e9, 2 * SHARDS, 10_240),
+        (90e9, 4 * SHARDS, 20_480),
+    ],
 )
 def test_shards_are_as_few_as_memory_allows_once_a_large_fleet_has_work(edges, shards, partitions):
     nodes = int(edges) // 19

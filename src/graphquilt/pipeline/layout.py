@@ -3,6 +3,7 @@
 This depends on the graph and the settings but never on the fleet, so that every fleet gives the same bits.
 """
 
+import math
 from typing import NamedTuple
 
 from graphquilt.dataflow.planning import Per
@@ -33,6 +34,8 @@ _ENOUGH_SHARDS = 256
 _SLOW_ROWS = 5_400_000
 _SHARDS_FOR_EVERY_CORE = 1024
 """A shard grows beyond `_SLOW_ROWS` only once there are this many, so that hundreds of machines have work."""
+_MANY_PARTITIONS = 8192
+"""From here they double in four steps, each of which takes a new cut. A gather's parts are their square."""
 _MOST_PARTITIONS = 1 << 16
 """A bid names its partition in 16 bits."""
 
@@ -83,16 +86,17 @@ def layout_for(edge_rows: int, node_rows: int, nodes: int, settings: RunSettings
     """
     rows = edge_rows + node_rows
 
-    def tasks(memory: _Memory, enough: int, usual_rows: int = _USUAL_ROWS) -> int:
+    def tasks(memory: _Memory, enough: int, usual_rows: int = _USUAL_ROWS, doubled: float = math.inf) -> int:
         needed = max(rows * memory.per_row, max(node_rows, nodes) * memory.per_node)
         for_memory = needed / (settings.task_memory_gib * 2**30)
         for_speed = max(min(rows / _QUICK_ROWS, _QUICK_TASKS), min(rows / usual_rows, enough))
         count = 1
         while count < max(for_memory, for_speed):
-            count *= 2
+            count += count if count < doubled else 2 ** (count.bit_length() - 3)
         return count
 
-    partitions = settings.partitions or min(tasks(_OF_A_PARTITION, _ENOUGH_PARTITIONS), _MOST_PARTITIONS)
+    usual = min(tasks(_OF_A_PARTITION, _ENOUGH_PARTITIONS, doubled=_MANY_PARTITIONS), _MOST_PARTITIONS)
+    partitions = settings.partitions or usual
     shards = max(tasks(_OF_A_SHARD, _ENOUGH_SHARDS), tasks(_OF_A_SHARD, _SHARDS_FOR_EVERY_CORE, _SLOW_ROWS))
     pieces = _pieces(edge_rows, node_rows, nodes, settings)
     return Layout(max(shards, pieces), partitions, pieces)
