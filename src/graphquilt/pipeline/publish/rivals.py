@@ -68,8 +68,8 @@ def rank_targets(
     placed = ties.fold(task, finished)
     embedding = placed.among(task, finished.part(task.index).read())
     usual = (exams.newest if task.spec.snapshot.has_times else exams.random)[exams.usual(questions)]
-    arranged = Arranged.of(task, own, embedding, recent, usual, labels)
-    return Ranked(_count_rivals(exams, questions, entrants, embedding), placed, *arranged)
+    rivals = _count_rivals(exams, questions, entrants, embedding)
+    return Ranked(rivals, placed, *Arranged.of(task, own, embedding, recent, usual, labels))
 
 
 def _count_rivals(exams: Exams, questions: Questions, entrants: Entrants, embedding: Embedding) -> Rivals:

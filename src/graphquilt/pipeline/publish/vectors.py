@@ -1,5 +1,6 @@
 """Each partition writes its part of the run. Meanwhile each shard lists where its nodes' vectors are."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -69,11 +70,11 @@ def publish(
     unsold = are_unsold(own.types, own.degrees, labels)
     relations = labels.relations_with_edges
     biases = nodes.biases_by(ranking, relations)
-    tried = BestScores.of(judges, own, codes, unsold, biases, labels)
     has_edges = own.relation_counts > 0
     if turn:
         turn.apply(codes, has_edges)
     likeness = drift.compare(codes, labels.types) if drift else Likeness()
+    judges = replace(judges)  # Read them now, and try them while the part is being stored.
 
     part = write_part(
         task.blobs,
@@ -87,6 +88,7 @@ def publish(
         len(labels.types),
         unsold,
     )
+    tried = BestScores.of(judges, own, embedding.codes, unsold, biases, labels)
     return Published(
         nodes=part.nodes,
         vectors=part.vectors,
