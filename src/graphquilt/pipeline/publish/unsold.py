@@ -101,9 +101,11 @@ class Needs(Columns):
 def hear_judges(task: Task, tried: Lookup[BestScores]) -> Needs:
     """Merge some judges' lists. The n-th unsold node gets a place once it beats the n-th last of the rest."""
     judges, partitions = int(tried.lengths[0]), len(tried.parts)
-    # Each that hears any must read from every partition, so only the first few shards do.
-    shards = min(judges * partitions // _LISTS_OF_A_HEARING + 1, layout(task.spec).shards)
-    first, end = (min(judges * at // shards, judges) for at in (task.index, task.index + 1))
+    # Each that hears any must read from every partition, so only a few do. The first shards are inspecting.
+    shards = layout(task.spec).shards
+    hearing = min(judges * partitions // _LISTS_OF_A_HEARING + 1, shards)
+    place = task.index - (shards - hearing) // 2
+    first, end = (min(max(judges * at // hearing, 0), judges) for at in (place, place + 1))
     if first == end:
         return Needs.empty()
     rows = np.arange(first, end, dtype=np.int32)
