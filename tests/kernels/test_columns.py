@@ -9,7 +9,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from graphquilt.kernels.bitpack import Unpacker, pack
-from graphquilt.kernels.grouping import bounds_of, distinct, group, inverse, scatter, spread, take
+from graphquilt.kernels.grouping import (
+    bounds_of,
+    distinct,
+    find,
+    group,
+    inverse,
+    renumber,
+    scatter,
+    spread,
+    take,
+)
 from graphquilt.kernels.keys import Keys
 from graphquilt.kernels.randomness import derive, hashes
 from graphquilt.method import handles
@@ -103,6 +113,19 @@ def test_distinct_words_are_numbered_in_the_order_met(words):
     met = list(dict.fromkeys(words))
     assert firsts.tolist() == [words.index(word) for word in met]
     assert places.tolist() == [met.index(word) for word in words]
+
+
+some_words = st.integers(-40, 40) | st.integers(-(2**63), 2**63 - 1)
+
+
+@thorough
+@given(st.lists(some_words, unique=True), st.lists(some_words))
+def test_words_are_found_among_the_known_and_the_others_are_listed_after_those(known, wanted):
+    arrays = np.array(known, np.int64), np.array(wanted + known, np.int64)
+    assert find(*arrays).tolist() == [known.index(word) if word in known else -1 for word in wanted + known]
+    everyone, rows = renumber(*arrays)
+    assert everyone.tolist() == list(dict.fromkeys(known + wanted))
+    assert everyone[rows].tolist() == wanted + known
 
 
 def colliding(pairs):

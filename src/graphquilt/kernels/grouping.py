@@ -175,14 +175,62 @@ def distinct(words: I64) -> tuple[I32, I32]:
     return firsts[:found], codes
 
 
+@kernel("u4[::1](i8[::1], i8)")
+def _homes(words: I64, size: int) -> NDArray[np.uint32]:
+    """Each word's first slot, and then a few more for prefetching. By itself, this loop takes SIMD."""
+    homes = np.zeros(len(words) + _AHEAD, np.uint32)
+    for at in range(len(words)):
+        homes[at] = mix(0, words[at]) & (size - 1)
+    return homes
+
+
+@kernel("i4[::1](i8[::1], i8[::1])")
+def find(known: I64, wanted: I64) -> I32:
+    """The row of each wanted word among the known ones, which are distinct, or -1.
+
+    Most are in their first slot. The others are only noted at first, so that no branch is mispredicted.
+    """
+    rows = np.full(len(wanted), -1, np.int32)
+    if not len(known):
+        return rows
+    slots = np.full(table_size(2 * len(known)), -1, np.int32)
+    mask = len(slots) - 1
+    homes = _homes(known, len(slots))
+    for row in range(len(known)):
+        prefetch_item(slots, homes[row + _AHEAD])
+        slot = homes[row]
+        while slots[slot] >= 0:
+            slot = np.uint32(slot + 1 & mask)
+        slots[slot] = row
+    homes = _homes(wanted, len(slots))
+    for at in range(len(wanted)):
+        prefetch_item(slots, homes[at + _AHEAD])
+        rows[at] = slots[homes[at]]
+    displaced, count = np.empty(len(wanted) + 1, np.int32), 0
+    for at in range(len(wanted)):
+        prefetch_item(known, rows[min(at + _AHEAD, len(rows) - 1)])
+        displaced[np.uint64(count)] = at
+        count += (rows[at] >= 0) & (known[np.uint32(max(rows[at], 0))] != wanted[at])
+    for at in displaced[:count]:
+        slot = np.uint32(homes[at] + 1 & mask)
+        while slots[slot] >= 0 and known[np.uint32(slots[slot])] != wanted[at]:
+            slot = np.uint32(slot + 1 & mask)
+        rows[at] = slots[slot]
+    return rows
+
+
 def renumber(first: I64, others: I64) -> tuple[I64, I32]:
     """List the values of `first`, which are distinct, and then those that only `others` has.
 
     Returns that list, and the index in it of each of `others`.
     """
-    everyone = np.concatenate([first, others])
-    firsts, rows = distinct(everyone)
-    return everyone.take(firsts), rows[len(first) :]
+    others = plain(others, np.int64)
+    rows = find(plain(first, np.int64), others)
+    places = np.flatnonzero(rows < 0)
+    new = others[places]
+    firsts, codes = distinct(new)
+    rows[places] = len(first) + codes
+    return np.concatenate([first, take(new, firsts)]), rows
 
 
 @kernel("i4[::1](i4[::1])", "i4[::1](i8[::1])")

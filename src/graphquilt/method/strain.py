@@ -14,7 +14,17 @@ from graphquilt.kernels import simd
 from graphquilt.kernels.columns import F32, I8, I32, I64
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.fixed_point import SCALE
-from graphquilt.kernels.simd import floor, fma, larger, load, prefetch, smaller, splat, store_bytes
+from graphquilt.kernels.simd import (
+    floor,
+    fma,
+    larger,
+    load,
+    prefetch,
+    prefetch_item,
+    smaller,
+    splat,
+    store_bytes,
+)
 from graphquilt.method import handles, tuning
 from graphquilt.method.arcs import ARCS, Arcs
 from graphquilt.settings import DIMENSION
@@ -22,7 +32,7 @@ from graphquilt.settings import DIMENSION
 WIDTH = simd.WIDTH
 UNKNOWN = -128
 """Every number of a pose that was not noted. No real one is near it."""
-_ARCS_AHEAD = 64
+_ARCS_AHEAD = 128
 
 
 def poses(table: I8, nodes: I64, arcs: Arcs, rows: I32 | None = None) -> I8:
@@ -44,7 +54,9 @@ def _poses(table: I8, rows: I32, bounds: I64, heads: I32, weights: F32, factors:
     for i, node in enumerate(rows):
         sums, whole = splat(0), np.float32(1e-30)
         for arc in range(np.uint64(bounds[i]), np.uint64(bounds[i + 1])):
-            prefetch(table, heads[min(arc + np.uint64(_ARCS_AHEAD), np.uint64(len(heads) - 1))], 0)
+            later = heads[min(arc + np.uint64(_ARCS_AHEAD), np.uint64(len(heads) - 1))]
+            prefetch(table, later, 0)
+            prefetch_item(factors, later)
             head = np.uint32(heads[arc])
             weight = weights[arc] * factors[head]
             sums = fma(splat(weight), load(table, head, 0), sums)

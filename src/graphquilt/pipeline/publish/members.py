@@ -8,7 +8,7 @@ import numpy as np
 from graphquilt.dataflow import Lookup, Outputs, Parcel, Shuffle, Task, step
 from graphquilt.errors import BrokenPromiseError
 from graphquilt.kernels.columns import I32, I64, Mask
-from graphquilt.kernels.grouping import bounds_of, group, inverse, ranges, renumber, runs_of, scatter, take
+from graphquilt.kernels.grouping import bounds_of, find, group, inverse, plain, ranges, runs_of, scatter, take
 from graphquilt.kernels.keys import Keys
 from graphquilt.method.degrees import Degrees
 from graphquilt.pipeline.common import Addresses, Owners, Rows, Steady
@@ -35,8 +35,7 @@ class Members(Degrees):
 
     def rows_of(self, numbers: I64) -> I32:
         """The row of each of these nodes, or -1 if it is no member."""
-        _, rows = renumber(self.numbers, numbers)
-        return np.where(rows < len(self.numbers), rows, np.int32(-1))
+        return find(self.numbers, plain(numbers, np.int64))
 
 
 class Introductions(Parcel):

@@ -231,8 +231,9 @@ def stitch(
     """Do an early round, and send the rows that have left what they showed."""
     fetched = WholeHalo.fetch(task, graph, neighbours, saved, last, trained) if last else None
     spare = leave_spare(task, fetched) if fetched else None
-    handed = handed or fetched or WholeHalo.at_hand(task, whole)
-    halo = Halo(fixed_point.empty_table(len(graph.handles)), neighbours, saved, handed)
+    halo = Halo(
+        task, fixed_point.empty_table(len(graph.handles)), neighbours, saved, handed or fetched or whole
+    )
     if progress and earlier and moved:
         halo.receive(moved, earlier)
     else:
@@ -282,8 +283,7 @@ def last_stitch(
     own_latest: LatestEdges | None,
 ) -> Ended | Refused:
     """Do the last round, in which every node is trained, and smooth the vectors for publishing."""
-    handed = handed or WholeHalo.at_hand(task, whole)
-    halo = Halo(fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed)
+    halo = Halo(task, fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed or whole)
     halo.receive(moved, earlier)
     patch = leave_spare(task, halo.so_far()) if whole else None
     turn = tuning.CONTINUED_STITCHES

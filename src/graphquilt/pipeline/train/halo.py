@@ -19,7 +19,7 @@ from graphquilt.dataflow import Lookup, Shuffle, Task, cache, step
 from graphquilt.dataflow.transport import unstash_columns
 from graphquilt.kernels import fixed_point
 from graphquilt.kernels.columns import I8, I32, I64, U8, Mask
-from graphquilt.kernels.grouping import renumber, take
+from graphquilt.kernels.grouping import find, take
 from graphquilt.method import handles
 from graphquilt.method.model import Model
 from graphquilt.pipeline.common import CoarseVectors, Graph
@@ -79,11 +79,6 @@ class WholeHalo(CoarseVectors):
     numbers: I64
 
     @classmethod
-    def at_hand(cls, task: Task, ref: BlobRef | None) -> Self | None:
-        """If it is gone, the rows are gathered as they are needed."""
-        return unstash_columns(task, cls, ref) if ref else None
-
-    @classmethod
     def fetch(
         cls,
         task: Task,
@@ -111,8 +106,8 @@ def _recall(task: Task, last: LastNumbers) -> tuple[U8, Mask]:
     if not (patch and kept and len(kept.numbers)):
         return np.empty((len(last.numbers), DIMENSION // 2), np.uint8), np.ones(len(last.numbers), np.bool_)
     kept.codes[patch.places] = patch.codes
-    _, rows = renumber(kept.numbers, last.numbers)
-    return kept.codes.take(rows, axis=0, mode="clip"), rows >= len(kept.numbers)
+    rows = find(kept.numbers, last.numbers)
+    return kept.codes.take(rows, axis=0), rows < 0
 
 
 def _gather(saved: Lookup[CoarseVectors], neighbours: Neighbours, places: I32) -> U8:
@@ -124,10 +119,16 @@ class Halo:
     """Fills in the outside rows of a continued round's table. A row is set by the first who offers it."""
 
     def __init__(
-        self, table: I8, neighbours: Neighbours, saved: Lookup[CoarseVectors], handed: CoarseVectors | None
+        self,
+        task: Task,
+        table: I8,
+        neighbours: Neighbours,
+        saved: Lookup[CoarseVectors],
+        whole: CoarseVectors | BlobRef | None,
     ) -> None:
+        """`whole` has the saved rows of all the neighbours, or names a spare that may have them."""
         self.table = table
-        self._neighbours, self._saved, self._handed = neighbours, saved, handed
+        self._task, self._neighbours, self._saved, self._whole = task, neighbours, saved, whole
         self._is_lacking = np.ones(len(neighbours.rows_here), np.bool_)
         self._pieces = [Outside.empty()]
 
@@ -143,14 +144,19 @@ class Halo:
         for some in rows:
             is_wanted[some] = True
         places = np.flatnonzero(self._is_lacking & take(is_wanted, neighbours.rows_here)).astype(np.int32)
-        if self._handed and len(places):
-            self._set(self._handed.codes.take(places, axis=0), places)
-        elif len(places):
-            self._set(_gather(self._saved, neighbours, places), places)
+        if len(places):
+            self._set(self._saved_rows(places), places)
         return len(places) > 0
 
     def so_far(self) -> Outside:
         return Outside.concatenated(self._pieces)
+
+    def _saved_rows(self, places: I32) -> U8:
+        if isinstance(self._whole, BlobRef):
+            self._whole = unstash_columns(self._task, WholeHalo, self._whole)
+        if self._whole:
+            return self._whole.codes.take(places, axis=0)
+        return _gather(self._saved, self._neighbours, places)
 
     def _set(self, codes: U8, places: I32) -> None:
         fixed_point.set_from_coarse(self.table, take(self._neighbours.rows_here, places), codes)

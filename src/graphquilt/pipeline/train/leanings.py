@@ -12,7 +12,7 @@ from graphquilt.dataflow import Lookup, Task
 from graphquilt.kernels import fixed_point, quantization
 from graphquilt.kernels.columns import F32, I8, I32, I64, U8, Columns, Mask, Ragged
 from graphquilt.kernels.compiling import kernel
-from graphquilt.kernels.grouping import bounds_of, distinct, group, renumber, take
+from graphquilt.kernels.grouping import bounds_of, distinct, find, group, plain, renumber, take
 from graphquilt.kernels.linalg import add_scaled, inverse_length, scratch, set_scaled
 from graphquilt.kernels.quantization import Codes4
 from graphquilt.method import handles, recency
@@ -112,7 +112,7 @@ class OwnLeanings(Leanings):
 
 def _attention(latest: LatestEdges, numbers: I64) -> tuple[I64, I64, F32]:
     """The bounds of each of these nodes' edges that are in view, and their targets and shares."""
-    _, rows = renumber(numbers, latest.sources)
+    rows = find(numbers, plain(latest.sources))
     by_age, _ = group(latest.ages, len(recency.SECONDS))  # Repeats of an edge come in no fixed order.
     in_view, bounds = recency.latest(take(rows, by_age), take(latest.ages, by_age), len(numbers))
     in_view = take(by_age, in_view)
