@@ -3,6 +3,7 @@
 import pytest
 
 from graphquilt.dataflow.tasks import Output
+from graphquilt.driver.health import Health
 from graphquilt.driver.speeds import FIRST_REST_SECONDS, Speeds, Timing
 from graphquilt.storage.laggards import Wait
 from tests.driver.bench import Bench, step
@@ -111,3 +112,40 @@ def test_failed_probes_do_not_raise_the_bar_for_the_next():
         limits.append(speeds.review(now)["d"])
         speeds.note_probe(["d"], {"d": Wait(seconds, 0.4)}, now)
     assert limits == pytest.approx([0.4] * 3)
+
+
+def with_paces(*plan, **seconds):
+    health = Health(len(seconds))
+    for name, each in seconds.items():
+        health.speeds.note_task(name, Timing(0, 10 * each, 10))
+    return Bench(*plan, workers=[(name, 1) for name in seconds], roster=list(seconds), health=health)
+
+
+def test_a_lone_task_goes_to_the_machine_that_has_been_fastest():
+    assert [start.worker for start in with_paces(step("x", 1), a=1.1, b=0.8, c=1).starts] == ["b"]
+
+
+def test_the_fastest_idle_machine_relieves_the_slowest_queue_and_a_slow_one_relieves_none():
+    bench = with_paces(step("x", 6), a=1.6, b=1, c=0.8, d=1.5)
+    for number in (3, 2):
+        bench.finish(bench.latest("x", number))
+    bench.wait(1.5)
+    assert [(start.request.task.number, start.worker) for start in bench.starts[4:]] == [(4, "c")]
+
+
+@pytest.mark.parametrize(("seconds", "speed"), [(5, 0.25), (2, 1)])
+def test_a_machine_that_has_been_far_slower_all_night_is_not_cleared_by_a_probe(seconds, speed):
+    speeds = Speeds()
+    speeds.begin_night({}, {"d": Wait(1, 0.05)}, 0)
+    for part in range(3):
+        speeds.note_task("d", Timing(part, seconds, 1))
+    speeds.note_probe(["d"], {}, 10)
+    speeds.review(100)
+    assert (speeds.of("d"), speeds.resting(10)) == (speed, [])
+
+
+def test_even_a_slow_machine_relieves_one_that_is_stuck():
+    bench = with_paces(step("x", 3), a=1, d=2)
+    bench.finish(bench.latest("x", 1))
+    bench.wait(20)
+    assert bench.latest("x", 2).worker == "d"

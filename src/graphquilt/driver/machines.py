@@ -122,6 +122,14 @@ class Machines:
     def speed(self, machine: str) -> float:
         return self._health.speeds.of(machine)
 
+    def turns(self, machine: str) -> float:
+        """As how many usual tasks one of its own is likely to last."""
+        return 1 / self._health.speeds.expected(machine)
+
+    def ends(self, machine: str, more: int = 1) -> float:
+        """After how many usual tasks it would be done with its calls, and so many more."""
+        return (self.busyness(machine) + more) * self.turns(machine)
+
     def fullness(self, machine: str) -> float:
         """Below 1 it has room for another's task. One that has lately failed gets none ahead of time.
 
@@ -133,8 +141,8 @@ class Machines:
     def least_busy(self) -> Iterator[str]:
         """The least busy of the usable machines, again and again, as the caller gives them calls."""
 
-        def rank(position: int, name: str) -> tuple[float, bool, int, str]:
-            return self.fullness(name), self._health.has_just_stalled(name), position, name
+        def rank(position: int, name: str) -> tuple[float, bool, float, int, str]:
+            return self.fullness(name), self._health.has_just_stalled(name), self.turns(name), position, name
 
         heap = sorted(itertools.starmap(rank, enumerate(self.usable)))
         while True:
@@ -150,7 +158,7 @@ class Machines:
         """The least busy of those on which a task has not failed, or else where it failed longest ago."""
 
         def rank(name: str) -> tuple[float, float]:
-            return failed_at.get(name, -math.inf), (self.busyness(name) + 1) / self.speed(name)
+            return failed_at.get(name, -math.inf), self.ends(name)
 
         return min(machines, key=rank, default="")
 

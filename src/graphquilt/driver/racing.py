@@ -35,6 +35,10 @@ THIRD_ATTEMPT_SECONDS: Final = 60.0
 """How long a second attempt must run before it is raced too. There is never a fourth attempt."""
 MOVE_SECONDS: Final = 0.5
 """A call that is still queued when another machine has been idle for this long is moved there."""
+AWAY_RATIO: Final = 1.25
+"""A task takes about so many times as long away from its data."""
+LEFT_OF_A_LATE_TASK: Final = 0.4
+"""A task that should have ended is expected to go on for this share of its age."""
 FIRST_STUCK_SECONDS: Final = 2.0
 """A call that has been queued for this long behind someone else's work is moved too."""
 LONG_TASK_MINUTES: Final = 60
@@ -114,7 +118,7 @@ class Racer:
             )
 
     def use_idle_machines(self, now: float) -> None:
-        """Move queued calls to the machines that are idle, newest first. Then race the oldest stragglers.
+        """Move calls from the slowest queues to the fastest idle machines. Then race the oldest stragglers.
 
         A machine that holds a call's inputs takes it at once. But a call stays while it would take longer
         to move its data than it is likely to wait, or has waited.
@@ -123,29 +127,28 @@ class Racer:
         # A machine is not idle while its own calls are on their way. So an engine that lags gets no moves.
         unheard = {attempt.machine for attempt in queued}
         free = (name for name in self._machines.usable if self._machines.busyness(name) < 1)
-        idle = dict.fromkeys(
-            sorted((name for name in free if name not in unheard), key=self._machines.busyness)
-        )
+        idle = dict.fromkeys(sorted((name for name in free if name not in unheard), key=self._machines.ends))
         self._idle_since = min(self._idle_since, now) if idle else math.inf
         if not idle:
             return
         has_surplus = False
         pace = _quantile(sorted(self._paces), 0.5)
         travelling = self._travelling(pace)
-        for attempt in queued:
+        latest = {a.machine: a for a in self._board.attempts.values() if a.has_started}
+        for attempt in sorted(queued, key=lambda attempt: -self._machines.ends(attempt.machine, more=0)):
             assignment = attempt.assignment
             move_at = awaited_since = max(attempt.since, self._idle_since)
             busyness = self._machines.busyness(attempt.machine)
-            ends = busyness / self._machines.speed(attempt.machine)
+            usual = _quantile(self._seconds[assignment.task.step], 0.5)
             if busyness <= 1:  # It is behind someone else's work.
                 move_at += FIRST_STUCK_SECONDS * 2**assignment.moves
-                ends = math.inf
+                ahead, ends = 0.0, math.inf
             else:
                 has_surplus |= assignment.task not in self._board.troubles
-                if ends <= CALLS_PER_SLOT:  # It is next in line, and is better off with its inputs.
-                    move_at += max(MOVE_SECONDS, _quantile(self._seconds[assignment.task.step], 0.5) / 2)
-            ahead = ends - 1 if busyness > 1 else 0
-            wait = max(ahead * _quantile(self._seconds[assignment.task.step], 0.5), now - awaited_since)
+                move_at += MOVE_SECONDS if busyness <= CALLS_PER_SLOT else 0
+                ahead = self._machines.ends(attempt.machine, more=0) - 1
+                ends = self._ends_at_home(latest.get(attempt.machine, attempt), usual)
+            wait = max(ahead * usual, now - awaited_since)
             to_a_host, to_another = (
                 pace * size + travelling[assignment.home] for size in self._bytes_to_move(assignment)
             )
@@ -165,6 +168,19 @@ class Racer:
                 self._board.send(assignment, machine)
         if not has_surplus:  # Otherwise the idle machines will soon have better things to do.
             self._race_stragglers(idle, now, travelling)
+
+    def _ends_at_home(self, running: Attempt, usual: float) -> float:
+        """After how many tasks of so many seconds the last that is queued behind this would be done."""
+        turns, queued = self._machines.turns(running.machine), self._machines.busyness(running.machine) - 1
+        age, usual = self._loop.now() - running.since, usual or LOSER_SECONDS
+        its_usual = _quantile(self._seconds[running.assignment.task.step], 0.5) or usual
+        left = max(turns * its_usual - age, LEFT_OF_A_LATE_TASK * age) / usual
+        return max(queued, 1) * turns + min(queued, 1) * left
+
+    def _ends_away(self, machine: str) -> float:
+        """Likewise, on an idle one. Slowness counts twice, since a faster machine may soon be idle too."""
+        turns = self._machines.turns(machine)
+        return turns * max(AWAY_RATIO, turns)
 
     def _travelling(self, pace: float) -> defaultdict[str, float]:
         """For how long each machine's link is taken by those of its tasks that run elsewhere."""
@@ -237,10 +253,8 @@ class Racer:
             unfit.update(trouble.errors if trouble.is_last_try else ())
         elif trouble and (trouble.errors or attempt.has_started):
             unfit.update(trouble.machines, self._health.strikes)
-        candidates = itertools.islice(
-            (name for name in among if name not in unfit and 1 / self._machines.speed(name) < ends),
-            _CANDIDATES + len(tried_at),
-        )
+        first = itertools.islice((name for name in among if name not in unfit), _CANDIDATES + len(tried_at))
+        candidates = (name for name in first if self._ends_away(name) < ends)
         machine = self._machines.next_in_turn(candidates, tried_at)
         if machine and self._machines.load[machine] + 1 >= self._machines.fit[machine].slots:
             del idle[machine]

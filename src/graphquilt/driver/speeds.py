@@ -28,6 +28,9 @@ FAR_SLOWER: Final = 2.0
 SLOW_SECONDS: Final = 1.0
 """A machine is far slower if its tasks have taken so many times as long, and so much more in all."""
 STILL_SLOWER: Final = 1.5
+HOPELESS: Final = 3.0
+"""A verdict does not lapse while all tonight's tasks have taken so many times as long. In a large fleet such
+a machine has no task to bear it out, and to try it with one would hold up a whole step."""
 STRETCH_SECONDS: Final = 3.0
 """A machine must be slow for this long. Likewise a witness must have lost this much to a store."""
 WITNESS_SECONDS: Final = 30.0
@@ -120,6 +123,7 @@ class Speeds:
         self._speeds: dict[str, float] = {}
         self._usual: dict[str, float] = {}
         """The speeds to which tonight's verdicts lapse."""
+        self._expected: dict[str, float] = {}
         self._probes: dict[str, float] = {}
         """When each store's is due."""
         self._probed_at = -math.inf
@@ -127,6 +131,10 @@ class Speeds:
 
     def of(self, machine: str) -> float:
         return max(self._speeds.get(machine, 1), SMALLEST_SHARE)
+
+    def expected(self, machine: str) -> float:
+        """By all its tasks so far, with no threshold. It decides where a task goes that leaves its home."""
+        return self._expected.get(machine) or self.of(machine)
 
     def shares(self, slots: Mapping[str, int], tasks: int) -> dict[str, float]:
         """What the slow ones of these machines get of a step with so many tasks, where the others get 1.
@@ -153,7 +161,7 @@ class Speeds:
         """The `probed` stores have just been slow to take some bytes. The others' rests are over."""
         self._speeds = {machine: speed for machine, speed in remembered.items() if speed >= SMALLEST_SHARE}
         self._records.clear()
-        self._usual, self._probes = {}, {}
+        self._usual, self._probes, self._expected = {}, {}, {}
         for store, (seconds, usual) in probed.items():
             self._records[store].failed_probe = seconds
             self._records[store].rests = 10 * (remembered.get(store, 1) < SMALLEST_SHARE)
@@ -180,7 +188,9 @@ class Speeds:
 
     def note_task(self, machine: str, timing: Timing) -> None:
         """With its waits for storage, which over a whole night tell of the machine's own link."""
-        self._records[machine].tonight.add(timing)
+        (tonight := self._records[machine].tonight).add(timing)
+        seconds, usual = tonight.total()
+        self._expected[machine] = (usual + STRETCH_SECONDS) / (seconds + STRETCH_SECONDS / self.of(machine))
 
     def note_pace(self, machine: str, step: str, timing: Timing, began: float, now: float) -> bool:
         """Whether its share has shrunk. One pause delays all tasks under way, so only later ones count."""
@@ -263,10 +273,14 @@ class Speeds:
                 self._probes[store], record.failed_probe = now + SLOW_SECONDS, wait.seconds
 
     def _lapse(self, machine: str) -> None:
-        log.info("a machine is no longer slow", extra={"machine": machine})
-        self._speeds[machine] = self._usual.pop(machine)
         record = self._records[machine]
         record.rest_ends, record.has_slow_store = -math.inf, False
+        seconds, usual = wait = record.tonight.without_the_worst()
+        if _is_slower(wait, HOPELESS) and usual / seconds < self._usual[machine]:
+            self._speeds[machine] = max(round(usual / seconds, 2), SMALLEST_SHARE)
+        else:
+            log.info("a machine is no longer slow", extra={"machine": machine})
+            self._speeds[machine] = self._usual.pop(machine)
 
     def _slow_down(
         self, machine: str, speed: float, since: float, now: float, *, is_its_store: bool = False

@@ -22,7 +22,7 @@ class Shares:
         """`speeds` has the machines that are slower than the usual 1. One with 0 is to get nothing."""
         self.machines = len(roster)
         self._roster = roster
-        self._workers = set(roster)
+        self._places = {name: place for place, name in enumerate(roster)}
         self._holders_of = holders_of
         self._speeds = speeds
         self._slower = [place for place, name in enumerate(roster) if name in speeds]
@@ -61,14 +61,15 @@ class Shares:
         """A task leaves a slow machine only for one on which it would end sooner.
 
         No lap depends on a later one, so the shares are even whatever number of tasks a step has.
+        A step's last lap leaves out the end of the roster, so of two equal machines the later is chosen.
         """
         first = self._laps * len(self._roster)
         self._laps += 1
         for place in self._slower:
             usual = self._roster[place]
             others = (each for each in self._holders_of(first + place) if each != usual)
-            holders = [each for each in others if each in self._workers]
-            best = min(holders or self._roster, key=self._ends)
+            holders = [each for each in others if each in self._places]
+            best = min(holders or self._roster, key=lambda each: (self._ends(each), -self._places[each]))
             if self._ends(best) < self._ends(usual, more=0):
                 self._moved[first + place] = best
                 self._gained.update({usual: -1, best: 1})
