@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import time
 from contextlib import ExitStack, closing, suppress
+from types import SimpleNamespace
 from unittest.mock import MagicMock, Mock
 
 import psutil
@@ -246,6 +247,21 @@ def test_a_leader_connects_afresh_before_it_counts_a_store_that_has_started(monk
     for _ in range(2):  # The repairs are then woken, and must find the news.
         Upkeep._note_store_starts(leader, lambda: known_then.append(leader._repairer.store_starts["store-0"]))
     assert known_then == ["old", "new"]
+
+
+@pytest.mark.parametrize(("is_busy", "most"), [(True, 32), (False, 100)])
+def test_during_a_run_a_leader_asks_a_large_fleet_for_its_starts_in_turns(monkeypatch, is_busy, most):
+    stores = [SimpleNamespace(name=str(n), zone=None, url=lambda _: "") for n in range(100)]
+    leader = MagicMock(_turn=0, _is_busy=lambda: is_busy, **{"_repairer.store_starts": {}})
+    leader._home.latest_cluster().having.return_value = stores
+    leader._fleet.blobs.place_of.return_value = ("", None)
+    asked = []
+    monkeypatch.setattr(reports, "ask", lambda _, some: asked.append({store.name for store in some}))
+    monkeypatch.setattr(reports, "store_starts", lambda *_: dict.fromkeys(asked[-1], "start"))
+    for _ in range(5):
+        Upkeep._note_store_starts(leader)
+    first, *later = asked
+    assert len(first) == 100 and set().union(*later) == first and max(map(len, later)) <= most
 
 
 def test_a_writer_counts_no_copy_on_a_store_that_was_taken_out_since_it_began(cli, cluster):

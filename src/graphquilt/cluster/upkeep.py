@@ -1,6 +1,7 @@
 """The leader's care of the stores: it counts, repairs, scrubs and trims the copies."""
 
 import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -31,6 +32,8 @@ SCRUB_SECONDS: Final = 30.0
 SCRUB_OVERDUE_SECONDS: Final = 4 * 3600.0
 SCRUB_BYTES_PER_SECOND: Final = 4e6
 """Scrubs are so far apart that each store reads about this much, on average."""
+_STORES_ASKED: Final = 32
+"""For their starts, at each look during a run. Each takes a handshake in the driver's process."""
 _MOST_MARGINS: Final = 8
 """A disk with so many free is not the one that a run waits for."""
 
@@ -49,6 +52,7 @@ class Upkeep:
         self._needy: str | None = None
         """The space of the run under way, if that has waited for room."""
         self._margins = 1
+        self._turn = 0
         inventory = Inventory(fleet.ledger, fleet.blobs)
         self._repairer = Repairer(
             fleet, lasting=inventory.all_kept, passing=fleet.at_risk, is_cached=inventory.is_only_cached
@@ -98,6 +102,10 @@ class Upkeep:
         described = self._home.latest_cluster().having("store")
         # If one has moved since we learnt of it, we would count the copies on its old machine.
         stores = [s for s in described if self._fleet.blobs.place_of(s.name) == (s.url(Port.STORE), s.zone)]
+        if len(stores) > _STORES_ASKED and self._is_busy():
+            self._turn = (self._turn + 1) % (turns := math.ceil(len(stores) / _STORES_ASKED))
+            known = self._repairer.store_starts
+            stores = [s for at, s in enumerate(stores) if at % turns == self._turn or s.name not in known]
         starts = reports.store_starts(reports.ask(self._home, stores), stores, self._fleet.blobs.copies)
         if news := starts.items() - self._repairer.store_starts.items():
             self._fleet.blobs.reconnect()  # The copies must be counted on the machine that has just answered.
