@@ -15,6 +15,7 @@ from typing import Any
 from graphquilt.dataflow.tasks import Result, Step, Task
 from graphquilt.errors import BlobMissedError
 from graphquilt.storage.blobs import BlobRef, Blobs
+from graphquilt.storage.bucket import in_parallel
 from graphquilt.storage.formats import SPARE
 
 _LIST = ".list"
@@ -35,9 +36,12 @@ def write_index(
     }
     if not named:
         return None
-    for name, refs in list(named.items()):
-        if len(refs) > 1 and not refs[0].space.endswith(SPARE):
-            named[name + _LIST] = [blobs.put_sections(space, [zlib.compress(json.dumps(refs).encode())])]
+
+    def put_list(name: str) -> tuple[str, list[BlobRef]]:
+        return name + _LIST, [blobs.put_sections(space, [zlib.compress(json.dumps(named[name]).encode())])]
+
+    listed = [name for name, refs in named.items() if len(refs) > 1 and not refs[0].space.endswith(SPARE)]
+    named.update(in_parallel(put_list, listed))
     bounds = dict(zip(named, pairwise(accumulate(map(len, named.values()), initial=1)), strict=True))
     return blobs.put_sections(
         space, [json.dumps(each).encode() for each in chain([bounds], *named.values(), copies)]

@@ -140,9 +140,7 @@ class Driver:
         if self._run.code_version != version:
             self._patiently(self._require_version)
             self._restart(self._run.spec, f"with code version {version} in place of {self._run.code_version}")
-        elif (
-            self._run.continues and not self._patiently(partial(self._fleet.ledger.progress, self._run)).steps
-        ):
+        elif self._run.continues and not before.steps:
             self._run = self._patiently(partial(self._recorder().revise, self._with_cache(self._run.spec)))
         self._forget_old_drafts()
         speeds = self._patiently(self._fleet.ledger.speeds)

@@ -3,7 +3,7 @@
 import json
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import partial
-from itertools import filterfalse, islice, pairwise
+from itertools import filterfalse, islice
 from typing import NamedTuple
 
 from graphquilt.errors import UnavailableError
@@ -77,19 +77,25 @@ def survey(
     left_out = set(without)
     silent = set(without) if deep else stores.silent().union(without)
 
-    def order(ref: BlobRef) -> Iterator[str]:
-        return filterfalse(left_out.__contains__, ring.order(ref))
+    def order(ref: BlobRef, start: int, stop: int) -> Iterable[str]:
+        if stop <= ring.reach and left_out.isdisjoint(likely := ring.likely_holders(ref)):
+            return likely[start:stop]
+        return islice(filterfalse(left_out.__contains__, ring.order(ref)), start, stop)
 
-    reaches = [0, ring.reach] if deep else [0, COPIES, ring.reach]
-    if not quick:
-        reaches.append(len(ring.everyone))
-    for asked, reach in pairwise(reaches):
-        # A precious blob may have a surplus copy, to be mended if it is corrupt, and otherwise removed.
-        seeks_spares = asked < ring.reach
-        short = (b for b in blobs if b.lacking(ring) > 0 or (seeks_spares and not is_scratch(b.ref.space)))
-        pairs = ((node, blob) for blob in short for node in islice(order(blob.ref), asked, reach))
+    def first_reach(blob: Findings) -> int:
+        """A precious blob may have a surplus copy, to be mended if it is corrupt, and otherwise removed."""
+        return COPIES if is_scratch(blob.ref.space) and not deep else ring.reach
+
+    def ask(pairs: Iterable[tuple[str, Findings]]) -> None:
         requests = _requests(pairs, skipping=silent, deep=deep)
-        silent |= stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES)
+        silent.update(stores.broadcast(requests, deep=deep, least_progress=0 if deep else _TRICKLE_BYTES))
+
+    ask((node, blob) for blob in blobs for node in order(blob.ref, 0, first_reach(blob)))
+    short = [blob for blob in blobs if first_reach(blob) < ring.reach and blob.lacking(ring) > 0]
+    ask((node, blob) for blob in short for node in order(blob.ref, COPIES, ring.reach))
+    if not quick:
+        short = [blob for blob in blobs if blob.lacking(ring) > 0]
+        ask((node, blob) for blob in short for node in order(blob.ref, ring.reach, len(ring.everyone)))
 
     if deep and not quick:
         find_strays(stores, ring, blobs, deep=True, skipping=silent | stores.silent())
