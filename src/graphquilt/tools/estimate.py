@@ -57,7 +57,7 @@ _SHARD_BYTES: Final = 210
 """These two are the memory of a task, for each edge of its share."""
 _KEPT_BYTES: Final = 43
 """A published run of a dated graph, with its queries, its memory, its stamps and its saved partitions."""
-_CACHE_BYTES: Final = 25
+_CACHE_BYTES: Final = 29
 """With the neighbours' vectors, which have one copy and so count half."""
 _SCRATCH_BYTES: Final = 85
 """While a night publishes, which is when its disks are fullest. Stashes count half too."""
