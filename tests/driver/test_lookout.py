@@ -70,6 +70,24 @@ def test_a_machine_rests_until_it_answers_steadily(monkeypatch, answers, rests_a
 
 def test_a_large_fleet_rests_only_a_machine_that_misses_a_second_ping():
     fleet = Mock(health=Health(100))
-    fleet.blobs.quiet.side_effect = lambda names: set(names) & ({"1"} if len(names) == 2 else {"1", "2"})
+    fleet.blobs.quiet.side_effect = [{"1", "2"}, {"1"}]
     lookout.Lookout(fleet, {str(number): int(number < 10) for number in range(100)}).look()
     assert fleet.health.resting(0) == ["1"]
+
+
+def test_the_rest_of_a_lost_rack_is_found_within_two_looks_of_its_first_machine():
+    def quiet(nodes):
+        """As the stores' client judges, if one of its controls is in that rack too."""
+        silent, controls = {node for node in nodes if node in rack}, min(len(nodes), 16)
+        return silent if 2 * (len(silent) + 1) <= len(nodes) + controls else set()
+
+    load = {str(number): 1 for number in range(200)}
+    rack, fleet = {name for name in load if name.endswith("0")}, Mock(health=Health(200))
+    fleet.blobs.quiet, fleet.blobs.place_of = quiet, lambda name: ("", name[-1])
+    watcher = lookout.Lookout(fleet, load)
+    for _ in range(100):
+        if not fleet.health.quiet:
+            watcher.look()
+    watcher.look()
+    watcher.look()
+    assert set(fleet.health.quiet) == rack

@@ -7,7 +7,7 @@ rested, and its tasks are raced. So a false alarm costs a few duplicates, and no
 import logging
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Final
 
 from graphquilt.driver.fleet import Fleet
@@ -33,11 +33,13 @@ class Lookout:
 
     def look(self) -> None:
         busy = [name for name, calls in dict(self._load).items() if calls]
-        pinged = {*random.sample(busy, min(len(busy), PINGED_AT_ONCE)), *self._quiet_until}
+        suspects = {*self._quiet_until, *self._neighbours(busy)}
+        # Nobody is taken for quiet unless half of the pinged answer.
+        pinged = {*_some(busy, max(PINGED_AT_ONCE, len(suspects))), *suspects}
         quiet = set(self._fleet.blobs.quiet(pinged))
         news = quiet.difference(self._quiet_until, self._unanswered_since)
-        if len(self._load) > PINGED_AT_ONCE:  # Among so many crowded links, some ping is often lost.
-            quiet -= news.difference(self._fleet.blobs.quiet(news))
+        if news and len(self._load) > PINGED_AT_ONCE:  # Among so many crowded links, some ping is often lost.
+            quiet -= news.difference(self._fleet.blobs.quiet(pinged))
         if news & quiet:
             log.warning("machines are quiet", extra={"machines": sorted(news & quiet)})
         now = time.monotonic()
@@ -48,3 +50,18 @@ class Lookout:
                 self._quiet_until[name] = now + CALM_SECONDS
         self._quiet_until = {name: until for name, until in self._quiet_until.items() if until > now}
         self._fleet.health.quiet = list(self._quiet_until)
+
+    def _neighbours(self, busy: Sequence[str]) -> list[str]:
+        """Some from the zones of the quiet ones. By chance alone, a lost rack would take dozens of looks."""
+        if len(busy) <= PINGED_AT_ONCE:
+            return []
+        place_of = self._fleet.blobs.place_of
+        zones = {place_of(name)[1] for name in self._quiet_until} - {None}
+        near = [
+            name for name in busy if name not in self._quiet_until and zones and place_of(name)[1] in zones
+        ]
+        return _some(near, PINGED_AT_ONCE // 2)
+
+
+def _some(names: Sequence[str], count: int) -> list[str]:
+    return random.sample(names, min(len(names), count))
