@@ -38,10 +38,11 @@ def order_on_one_slot(*plan):
     return [start.request.task.step for start in bench.starts]
 
 
-def test_work_with_fewer_barriers_ahead_only_fills_free_slots():
+@pytest.mark.parametrize("reads", ["reads_all", "reads_own"])
+def test_work_with_fewer_steps_ahead_only_fills_free_slots(reads):
     last = step("last", 1, reads_all=(Output("aside"), Output("y")))
-    order = order_on_one_slot(step("aside", 2), step("x", 2), step("y", 2, reads_all=(Output("x"),)), last)
-    assert order[:3] == ["x", "x", "aside"]
+    order = order_on_one_slot(step("aside", 2), step("x", 2), step("y", 2, **{reads: (Output("x"),)}), last)
+    assert order[:2] == ["x", "x"]
 
 
 def test_a_follower_jumps_the_queue_except_in_the_last_waves_of_its_source():

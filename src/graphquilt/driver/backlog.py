@@ -96,8 +96,8 @@ class StepState:
         """Likewise, the steps in which each task reads only the output of the task with its own number."""
         self.followers: list[StepState] = []
         """All of those, each once."""
-        self.barriers_ahead = 0
-        """The most that lie between its tasks and the end of the run."""
+        self.steps_ahead = 0
+        """The length of the longest chain of steps that wait for it."""
 
     def all_results(self) -> list[Result]:
         return [self.results[number] for number in range(self.step.tasks)]
@@ -158,9 +158,8 @@ class Backlog:
             for source in state.reads_own.values():
                 source.followers.append(state)
         for state in reversed(self.steps.values()):
-            for name, source in (state.reads_own | state.reads_all).items():
-                ahead = state.barriers_ahead + (name in state.reads_all)
-                source.barriers_ahead = max(source.barriers_ahead, ahead)
+            for source in (state.reads_own | state.reads_all).values():
+                source.steps_ahead = max(source.steps_ahead, state.steps_ahead + 1)
 
     def is_empty(self) -> bool:
         return not any(state.due for state in self.steps.values())

@@ -140,7 +140,7 @@ class Dealer:
                 step_size=step.tasks,
                 inputs=[ref for each in own.values() for ref in each["blobs"].values()],
                 is_urgent=step.tasks == 1 or follows_on,
-                rank=state.barriers_ahead,
+                rank=state.steps_ahead,
                 longest_seconds=longest_seconds,
                 is_final=step.saved,
             )
