@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import json
+import os
 import shutil
 from contextlib import closing, contextmanager
 from datetime import datetime, timedelta
@@ -178,13 +179,20 @@ def test_another_machine_begins_a_killed_table_again_once_its_turn_has_lapsed(te
     assert team.latest("lists") == "a"
 
 
+def flip_a_bit(file):
+    data = bytearray(file.read_bytes())
+    data[len(data) // 2] ^= 1
+    file.write_bytes(data)
+
+
 @pytest.mark.parametrize("words", ["rollback", "rollback a", "pin a", "promote held"])
-def test_readers_are_not_given_a_run_that_has_lost_a_blob(team, words):
+@pytest.mark.parametrize("damage", [os.unlink, flip_a_bit])
+def test_readers_are_not_given_a_run_that_has_lost_a_blob(team, words, damage):
     team.nights("a", "b")
     team.nights("held", promote=False)
     with graphquilt.open(team.home, "held" if "held" in words else "a") as run:
         lost = run.manifest.refs[0]
-    (team.home / "blobs" / lost.space / lost.digest).unlink()
+    damage(team.home / "blobs" / lost.space / lost.digest)
     with pytest.raises(GraphquiltError, match="cannot be read, so nothing was changed"):
         command(team.home, *words.split())
     with graphquilt.open(team.home) as run:

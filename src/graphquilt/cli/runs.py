@@ -158,7 +158,7 @@ def promote(run_id: RunArgument, home: HomeOption, scheduler: options.SchedulerO
             return
         before = ledger.current()
         if (held := ledger.run(run_id)).state == "held":
-            require_readable(ledger, blobs, held)
+            require_readable(home, ledger, blobs, held)
             if held.awaits_decision:
                 Outputs(ledger).stop_outdated(held)
         ledger.promote(run_id)
@@ -204,7 +204,7 @@ def rollback(
             refuse_unfinished_rollback(ledger)
         with closing(home.blobs()) as blobs:
             target = Steps(ledger).find(run_id, blobs) if run_id else ledger.before_the_last_run()
-            require_readable(ledger, blobs, target)
+            require_readable(home, ledger, blobs, target)
         run_id, step = run_id and target.night, target.step
         before = Before.of(ledger, run_id)
         current = ledger.roll_back(run_id, step)
@@ -235,7 +235,7 @@ def pin(
         restores.after_the_switch(home, ledger.catalog)
         before = Before.of(ledger)
         if target := Steps(ledger).find(run_id, blobs) if run_id else None:
-            require_readable(ledger, blobs, target)
+            require_readable(home, ledger, blobs, target)
         pinned = ledger.pin(target)
         echo(f"run {pinned} is current, and pinned until `graphquilt unpin`")
         stop_rolled_back(ledger, pinned, before, say)

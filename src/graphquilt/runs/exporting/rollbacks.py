@@ -6,6 +6,7 @@ from functools import partial
 from typing import Final, NamedTuple, Self
 
 from graphquilt.errors import BlobMissedError, GraphquiltError, UnavailableError, UsageError
+from graphquilt.home import Home
 from graphquilt.published.export import places, stamps
 from graphquilt.runs.exporting.outputs import Output, Outputs, Recorded
 from graphquilt.runs.ledger import ROLLBACK, Ledger
@@ -13,6 +14,7 @@ from graphquilt.runs.patience import patiently
 from graphquilt.runs.records import RunRecord
 from graphquilt.storage.blobs import Blobs
 from graphquilt.storage.kinds import can_be_remade
+from graphquilt.storage.object_stores import is_object_url
 
 PATIENCE_SECONDS: Final = 30.0
 
@@ -33,8 +35,11 @@ class Before(NamedTuple):
         )
 
 
-def require_readable(ledger: Ledger, blobs: Blobs, run: RunRecord) -> None:
-    """Before readers are given a run that they do not have now. What is only out of reach stops nothing."""
+def require_readable(home: Home, ledger: Ledger, blobs: Blobs, run: RunRecord) -> None:
+    """Before readers are given a run that they do not have now. What is only out of reach stops nothing.
+
+    Disks rot, so their bytes are read. An object store checks its own, and to download a run may take hours.
+    """
     from graphquilt.runs import sharing, steps
 
     if not run.manifest or ((current := steps.Steps(ledger).current()) and current.id == run.id):
@@ -44,15 +49,12 @@ def require_readable(ledger: Ledger, blobs: Blobs, run: RunRecord) -> None:
         with suppress(BlobMissedError):
             refs += sharing.named_by_manifest(blobs, run)
         refs = [ref for ref in dict.fromkeys(refs) if not can_be_remade(ref.space)]
-        unseen = [
-            ref
-            for ref, copies in zip(refs, blobs.audit(refs, deep=False, quick=True), strict=True)
-            if not copies
-        ]
+        copies = blobs.audit(refs, deep=not is_object_url(home.location), quick=True)
+        unseen = [ref for ref, sound in zip(refs, copies, strict=True) if not sound]
         if gone := blobs.gone([run.manifest, *unseen], overdue=False):
             raise UsageError(
-                f"run {run.id} cannot be read, so nothing was changed: no store has {gone[0].space}/"
-                f"{gone[0].digest}. Name another run; `graphquilt verify --run` checks one"
+                f"run {run.id} cannot be read, so nothing was changed: no store has a sound copy of "
+                f"{gone[0].space}/{gone[0].digest}. Name another run; `graphquilt verify --run` checks one"
             )
 
 
