@@ -2,6 +2,7 @@
 
 # ruff: noqa: F811
 
+import errno
 import shutil
 from contextlib import suppress
 from unittest.mock import Mock
@@ -20,7 +21,7 @@ from graphquilt.runs.exporting import exporter
 from graphquilt.runs.exporting.client import ExportClient
 from graphquilt.runs.exporting.outputs import Outputs
 from graphquilt.runs.exporting.records import ExportRecord
-from graphquilt.storage.catalog import generations
+from graphquilt.storage.catalog import folder_files, generations
 from tests.export.looking import contents, exported_run
 from tests.export.test_exporter import LeaderDied, fleet, out_of_reach, raising  # noqa: F401
 
@@ -391,3 +392,13 @@ def test_a_rollback_stops_an_export_that_began_just_before_a_restores_switch(
     rollback(Home(fleet.home))
     tasks.perform(fleet.blobs, *paused)
     assert "_SUCCESS" not in contents(place)
+
+
+def test_nothing_is_exported_that_a_full_disk_cannot_record(fleet, run, place, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(folder_files, "_write", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+        with pytest.raises(GraphquiltError, match="takes no record"):
+            run.export(place)
+    assert not contents(place)
+    run.export(place)
+    assert [each.is_live for each in Outputs(fleet.ledger).listed()] == [True]

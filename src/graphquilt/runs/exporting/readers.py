@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager, closing, contextmanager, nullcont
 from functools import partial
 from typing import TypeVar
 
-from graphquilt.errors import AccessDeniedError, UnavailableError, UnknownRunError
+from graphquilt.errors import AccessDeniedError, GraphquiltError, UnavailableError, UnknownRunError
 from graphquilt.home import Home
 from graphquilt.inputs.erased import Erased
 from graphquilt.published.export import places, removal
@@ -83,8 +83,15 @@ class ReadersWriter(Writer):
                     f"the home was restored or replaced after run {self._run.id} was opened, and may have "
                     "rolled that back since. So this is not confirmed as complete: open the run again"
                 ) from error
-            except NotWrittenError as error:  # A disk that is full or read-only is like a reader's rights.
-                raise error if self._has_begun else AccessDeniedError(str(error)) from None
+            except NotWrittenError as error:
+                if self._has_begun:
+                    raise
+                if isinstance(error.__cause__, OSError):
+                    raise GraphquiltError(
+                        f"nothing was written to {self._output.place}, since the home's disk takes no record "
+                        f"of it, and no rollback or erasure would find it: {error.__cause__.strerror}"
+                    ) from error
+                raise AccessDeniedError(str(error)) from None  # An earlier version still has the catalog.
 
         return patiently(once)
 
@@ -106,9 +113,9 @@ class ReadersWriter(Writer):
                 raise
             self.is_recorded, self._is_a_read = False, True
             self._patiently(self._require_free)
-            with self._present_ledger() as ledger, suppress(AccessDeniedError, NotWrittenError):
-                self._export = patiently(partial(self._as_meant, ledger))
-                patiently(partial(Outputs(ledger).note, self._output))
+            with self._present_ledger() as ledger, suppress(AccessDeniedError):
+                self._export = self._patiently(partial(self._as_meant, ledger))
+                self._patiently(partial(Outputs(ledger).note, self._output))
         self._has_begun = True
 
     def _as_meant(self, ledger: Ledger) -> ExportRecord:
