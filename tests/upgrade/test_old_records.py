@@ -294,3 +294,24 @@ def test_a_reduced_export_that_0_5_began_is_not_finished_with_other_axes(release
     command(of_0_4, "upgrade")
     with pytest.raises(UsageError, match="axes"):
         command(of_0_4, *export)
+
+
+def test_an_output_whose_run_0_5_has_deleted_is_rolled_back_only_if_that_run_was(release_0_5, tmp_path):
+    def live():
+        listed = json.loads(command(home, "outputs", "--json"))["outputs"]
+        return {each["run_id"]: each["live"] for each in listed}
+
+    (home := tmp_path / "home").mkdir()
+    (home / "graphquilt.toml").write_text("keep_runs = 2\n")
+    for extra, run_id in enumerate(["sound", "wreck", "third", "fourth", "fifth"]):
+        given(release_0_5, home, "run", write_edges(tmp_path / "g.csv", extra), "--run-id", run_id, *QUICKLY)
+        if extra < 2:
+            command(home, "export", tmp_path / run_id)
+        if run_id == "wreck":
+            given(release_0_5, home, "rollback")
+    assert not {"sound", "wreck"} & {
+        run["run_id"] for run in json.loads(command(home, "runs", "--json"))["runs"]
+    }
+    assert live() == {"sound": True, "wreck": False}
+    command(home, "upgrade")
+    assert live() == {"sound": True, "wreck": False}

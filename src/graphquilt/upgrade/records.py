@@ -16,7 +16,7 @@ from graphquilt.upgrade import doubts
 
 Json: TypeAlias = dict[str, Any]
 
-CONCERNED: Final = ("runs/", "queue/", doubts.DOUBT, doubts.SIZES)
+CONCERNED: Final = ("runs/", "queue/", "outputs/", doubts.DOUBT, doubts.SIZES)
 """No other key is ever mended."""
 ECHO: Final = "-echo"
 """The end of each key that we have written only for 0.5 to read."""
@@ -71,6 +71,7 @@ def find_mends(catalog: Catalog) -> dict[str, Mend]:
     for key in _doubts(catalog, runs, rejected) if rejected else ():
         if catalog.get(key) is None:
             mends[key] = Mend(b"1", ABSENT)
+    mends |= _expired_outputs(catalog, {run["space"] for run in runs.values()})
     queue = catalog.scan("queue/")
     for key, entry in queue.items():
         if (plain := key.removesuffix(_SAVED)) not in (key, "queue"):
@@ -86,6 +87,17 @@ def _parsed(value: bytes) -> Json:
         if isinstance(record := json.loads(value), dict):
             return record
     return {}
+
+
+def _expired_outputs(catalog: Catalog, spaces: set[str]) -> dict[str, Mend]:
+    """Upgraded readers record outputs, of which 0.5 says nothing when it deletes their runs."""
+    succession, mends = value_of(catalog, "succession").decode().split(), {}
+    for key, entry in catalog.scan("outputs/").items():
+        output = _parsed(entry.value)
+        has_expired = output.get("run_id") in succession and output["space"] not in spaces
+        if has_expired and not output.get("run_has_expired"):
+            mends[key] = Mend(json.dumps(output | {"run_has_expired": True}).encode(), entry.revision)
+    return mends
 
 
 def _record_rollbacks(catalog: Catalog, runs: dict[str, Json], rejected: set[str]) -> None:
