@@ -8,6 +8,7 @@ import random
 import stat
 import struct
 import tempfile
+from contextlib import closing
 from pathlib import Path
 
 import duckdb
@@ -18,7 +19,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
-from graphquilt.errors import AccessDeniedError
+from graphquilt.errors import AccessDeniedError, BadInputError, UsageError
 from graphquilt.home import Home
 from graphquilt.inputs import files
 from graphquilt.inputs.rows import read_split
@@ -251,3 +252,45 @@ def test_the_whole_copies_that_0_5_kept_go_with_the_next_run(tmp_path, increment
     assert with_secrets(home)
     graphquilt.embed(file, home=home, incremental=incremental).close()
     assert not with_secrets(home)
+
+
+@pytest.mark.parametrize("name", ["orders.parquet", "orders.csv", "orders.csv.gz"])
+def test_an_upload_stores_only_the_columns_that_it_is_told_to(tmp_path, name):
+    home, upload = tmp_path / "home", ("upload", write_orders(tmp_path / name), "store://orders")
+    with pytest.raises(UsageError, match="only if it names them: email, id"):
+        command(home, *upload)
+    with pytest.raises(UsageError, match="no file has the column 'mail'"):
+        command(home, *upload, "--keep=mail")
+    for _ in range(2):
+        command(home, *upload, "--keep=src")
+    assert not with_secrets(home)
+    with pytest.raises(UsageError, match="holds another graph"):
+        command(home, *upload, "--keep=id")
+
+    def rows(graph, **settings):
+        with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+            return all_rows(blobs, take_snapshot(graph, blobs, "run", InputSettings(**settings), catalog))
+
+    assert rows("store://orders") == rows(tmp_path / name)
+    for settings in {"columns": {"src": "email"}}, {"where": "email != ''"}:
+        with pytest.raises(BadInputError, match=r"'email'.* is missing"):
+            rows("store://orders", **settings)
+    command(home, *upload[:2], "store://more", "--keep=id")
+    assert rows("store://more", columns={"src": "id"}) == rows(tmp_path / name, columns={"src": "id"})
+
+
+def test_an_upload_names_the_columns_of_text_without_a_header_by_their_positions(tmp_path):
+    home, file = tmp_path / "home", tmp_path / "orders.csv"
+    file.write_text(
+        "# A comment, on top\n" + "".join(f"{n}@example.invalid,{n},{n % 7}\n" for n in range(99))
+    )
+    with pytest.raises(UsageError, match="only if it names them: 1, 2, 3"):
+        command(home, "upload", file, "store://orders")
+    command(home, "upload", file, "store://orders", "--keep=2", "--keep=3")
+    assert not with_secrets(home)
+    settings = InputSettings(columns={"src": "2", "dst": "3"})
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        stored, given = (
+            take_snapshot(each, blobs, "run", settings, catalog) for each in ("store://orders", file)
+        )
+        assert all_rows(blobs, stored) == all_rows(blobs, given)

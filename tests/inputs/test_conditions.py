@@ -139,7 +139,7 @@ def test_a_night_has_the_bits_of_a_filtered_copy_also_from_an_upload(shop):
     copy = pd.concat(shop.files.values()).query(HUMAN)
     with graphquilt.embed(copy, shop.folder / "other", **QUIETLY | {"partitions": 2}) as expected:
         assert run(shop, "--where", HUMAN)["digest"] == expected.digest
-        command(shop.home, "upload", shop.lake, "store://lake")
+        command(shop.home, "upload", shop.lake, "store://lake", "--keep=is_bot")
         assert run(shop, "--where", HUMAN, "--fresh", graph="store://lake")["digest"] == expected.digest
 
 

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option, echo
@@ -97,13 +98,18 @@ def upload(
     graph: Annotated[str, Argument(help="A folder, a file of edges, or an s3:// URL.")],
     url: Annotated[str, Argument(help="store://NAME")],
     home: HomeOption,
+    keep: Annotated[
+        list[str] | None,
+        Option(metavar="COLUMN", help="Store this column with the standard ones, and leave out all others."),
+    ] = None,
 ) -> None:
     """Copy a graph into storage, so that runs of store://NAME start at once."""
+    from graphquilt.inputs.unread import for_an_upload
     from graphquilt.progress import say
     from graphquilt.runs.copies import warn_of_missing_extras
 
     with _stored_graphs(home, to_write=True) as stored:
-        stored.upload(graph, url)
+        stored.upload(graph, url, partial(for_an_upload, keep or (), say))
         echo(_describe(stored, url))
         if home.cluster:
             with closing(home.blobs()) as blobs:

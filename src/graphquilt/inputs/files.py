@@ -5,6 +5,7 @@ An object is pinned by its ETag. Any other file could change unnoticed, so it is
 
 import io
 import math
+import operator
 import os
 import posixpath
 import re
@@ -16,7 +17,7 @@ from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
 from pathlib import Path
 from types import MappingProxyType
-from typing import TYPE_CHECKING, Any, Final, Literal, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Annotated, Any, Final, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 import xxhash
@@ -101,6 +102,8 @@ class InputFile:
     extents: tuple[Extent, ...] = ()
     url: str | None = None
     """This is set only for an object that was not copied, and is read straight from its bucket."""
+    dropped: Annotated[tuple[str, ...], Field(exclude_if=operator.not_)] = ()
+    """The columns that an upload has overwritten."""
 
     def within(self, start: int, stop: int, tail_bytes: int) -> "InputFile":
         """Keep only the extents of these bytes and of the file's tail, so that a split's record is small."""
@@ -243,6 +246,8 @@ class SourceFile:
     """What is wrong with it, or with the write of which it is a part. All those parts have the same text."""
     censor: Callable[[int, memoryview], memoryview] = lambda _, data: data
     """Turns its bytes from some offset on into those that a copy may have."""
+    dropped: tuple[str, ...] = ()
+    """As in `InputFile`."""
 
     @property
     def stamp(self) -> str:
@@ -490,6 +495,6 @@ def copy_files(files: Sequence[SourceFile], put: Put | None, breaks: Container[i
                 extents[file].append(Extent(start, stop, blob, first_section=section))
                 section = extents[file][-1].sections.stop
     return [
-        InputFile(name=f.name, holds=f.holds, size=f.size, checksum=hash_.hexdigest(), extents=tuple(placed))
+        InputFile(f.name, f.holds, f.size, hash_.hexdigest(), tuple(placed), dropped=f.dropped)
         for f, hash_, placed in zip(files, hashes, extents, strict=True)
     ]

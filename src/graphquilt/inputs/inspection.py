@@ -146,7 +146,7 @@ def list_tables(
         elif blobs and catalog and is_alone:
             all_files = [
                 SourceFile(
-                    file.name, file.holds, file.size, file.reader(blobs), pinned=file, metadata=metadata
+                    file.name, file.holds, file.size, file.reader(blobs), file, metadata, dropped=file.dropped
                 )
                 for file, metadata in stored.StoredGraphs(catalog, blobs).files(where)
             ].copy

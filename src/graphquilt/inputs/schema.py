@@ -67,7 +67,7 @@ def fields_of(file: SourceFile, metadata: Metadata, settings: InputSettings) -> 
     with as_bad_input(file.name):
         names = file.names.of(metadata) if file.names else {}
     for stored_as, kind in metadata.columns.items():
-        if present := names.get(stored_as, stored_as):
+        if (present := names.get(stored_as, stored_as)) and stored_as not in file.dropped:
             fields[present] = Field(
                 present, kind, is_text=metadata.delimiter is not None, stored_as=stored_as
             )

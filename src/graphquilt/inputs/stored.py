@@ -94,12 +94,14 @@ def _space_of(part: Entry) -> str:
 
 
 def _copy(files: Sequence[SourceFile], put: Put | None) -> list[StoredFile]:
-    all_metadata = [None if is_text(file.name) else parquet.read_metadata(file) for file in files]
+    all_metadata = [
+        None if is_text(file.name) else file.metadata or parquet.read_metadata(file) for file in files
+    ]
     return list(map(StoredFile, copy_files(files, put), all_metadata))
 
 
-def _contents(files: Sequence[StoredFile]) -> list[tuple[str, int, str]]:
-    return [(file.name, file.size, file.checksum) for file, _ in files]
+def _contents(files: Sequence[StoredFile]) -> list[tuple[object, ...]]:
+    return [(file.name, file.size, file.checksum, file.dropped) for file, _ in files]
 
 
 def _blobs_of(files: Sequence[StoredFile]) -> list[BlobRef]:
@@ -131,10 +133,13 @@ class StoredGraphs:
         self._removing: dict[str, dict[str, Entry]] = {}
         """The parts that a removal first saw. If it is repeated, their name may have been used again."""
 
-    def upload(self, source: str, url: str) -> None:
+    def upload(
+        self, source: str, url: str, narrowed: Callable[[list[SourceFile]], list[SourceFile]] = list
+    ) -> None:
         files = sources.find_files(source)
         if any(file.version is not None for file in files):
             raise UsageError(f"{source}: a Delta or Iceberg table cannot be stored; run it where it is")
+        files = narrowed(files)
         self.add_part(url, Part(), lambda copy: copy(files))
 
     def add_part(self, url: str, part: Part, produce: Callable[[Copy], list[StoredFile]]) -> None:

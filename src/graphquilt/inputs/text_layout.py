@@ -36,26 +36,40 @@ class Layout(NamedTuple):
     """Whether it has a header with no comment above it."""
 
 
-def layout_of(file: SourceFile, settings: InputSettings) -> Layout:
-    name = file.name
+class Top(NamedTuple):
+    head: bytes
+    start: int
+    """The offset of the first line that is no comment."""
+    end: int
+    first_line: str
+    delimiter: str
+    fields: list[str]
+
+
+def top_of(file: SourceFile, delimiter: str | None = None) -> Top:
     head = bytes(file.read(0, min(file.size, LONGEST_LINE)))
     preamble = PREAMBLE.match(head)
     start = preamble.end() if preamble else 0
     line = head[start:].partition(b"\n")[0]
-    with as_bad_input(name):
+    with as_bad_input(file.name):
         first_line = line.decode().removesuffix("\r")
         if "\r" in first_line:
             raise ValueError("its lines end in a carriage return alone. Save it with line feeds")
-        delimiter = settings.csv_delimiter or _delimiter(name, first_line)
+        delimiter = delimiter or _delimiter(file.name, first_line)
         try:
             fields = next(csv.reader([first_line], delimiter=delimiter))
         except csv.Error as error:
             raise ValueError(f"its first line is not CSV: {error}") from error
+    return Top(head, start, start + len(line) + 1, first_line, delimiter, fields)
+
+
+def layout_of(file: SourceFile, settings: InputSettings) -> Layout:
+    name = file.name
+    head, start, first_row, first_line, delimiter, fields = top_of(file, settings.csv_delimiter)
     doubt = None if settings.csv_delimiter else _doubt_of(delimiter, name, first_line, settings)
     if _is_header(file, fields, settings, doubt):
         if len(set(fields)) < len(fields):
             raise BadInputError(f"{name}: a column's name is repeated in {', '.join(fields)}")
-        first_row = start + len(line) + 1
         has_comments = bool(head[:start].removeprefix(BOM_UTF8).strip())
         may_have_comments = has_comments or _is_numbered(head[first_row:])
         return Layout(delimiter, fields, first_line.encode(), first_row, may_have_comments, not has_comments)

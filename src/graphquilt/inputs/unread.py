@@ -7,7 +7,7 @@ import base64
 import io
 import re
 from codecs import BOM_UTF8
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Collection, Iterator, Set
 from dataclasses import replace
 from functools import cached_property, partial
 
@@ -15,19 +15,24 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.inputs import pages
+from graphquilt.errors import UsageError
+from graphquilt.inputs import pages, parquet
 from graphquilt.inputs.conditions import Path, names_fields
 from graphquilt.inputs.files import RangeFile, SourceFile
 from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.pages import bounds_of_chunk
 from graphquilt.inputs.parquet import TRAILER_BYTES, parts_tested
-from graphquilt.inputs.schema import as_bad_input
+from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, partition_keys, shown
 from graphquilt.inputs.text import BLOCK_BYTES
+from graphquilt.inputs.text_layout import top_of
+from graphquilt.settings import InputSettings
+from graphquilt.storage.bucket import in_parallel
 
 # The fields of Parquet's footer that lead to a chunk's name, and to its least and greatest values.
 _ROW_GROUPS, _CHUNKS, _DESCRIPTION, _PATH, _STATISTICS, _BOUNDING_BOX = 4, 1, 3, 3, 12, 17
 # And to the writer's notes, which may repeat those. Only Arrow's own bears on how a column is read.
 _NOTES, _KEY, _TEXT, _ARROWS_NOTE = 5, 1, 2, b"ARROW:schema"
+_PLAIN = InputSettings.model_validate({})
 
 
 def without_unread(file: BoundFile) -> SourceFile:
@@ -37,8 +42,51 @@ def without_unread(file: BoundFile) -> SourceFile:
         return source
     if metadata.delimiter:
         are_read = [column in read for column in metadata.columns]
-        return replace(source, censor=partial(_censor_text, source, metadata.delimiter.encode(), are_read))
-    return replace(source, censor=_ParquetCensor(file))
+        return replace(source, censor=partial(_censor_text, source, metadata.delimiter.encode(), are_read, 0))
+    return replace(source, censor=_ParquetCensor(source, partial(_paths_read, file)))
+
+
+def for_an_upload(
+    keep: Collection[str], say: Callable[[str], None], files: list[SourceFile]
+) -> list[SourceFile]:
+    """With only the standard columns and those to `keep`. Until any is named, other columns are refused."""
+    narrowed = in_parallel(partial(_narrowed, keep=keep), files)
+    names = {name for file, columns in narrowed for name in (*columns, *partition_keys(file.name, _PLAIN))}
+    if unknown := sorted(set(keep) - names):
+        raise UsageError(f"no file has the column '{unknown[0]}' that --keep names")
+    dropped = shown(sorted({name for file, _ in narrowed for name in file.dropped}))
+    if dropped and not keep:
+        raise UsageError(
+            f"the files have columns that a run reads only if it names them: {dropped}. They may be private, "
+            "so give --keep for each that runs will name, or for `src`. The others are then left out"
+        )
+    if dropped:
+        say(f"these columns are left out: {dropped}")
+    return [file for file, _ in narrowed]
+
+
+def _narrowed(file: SourceFile, keep: Collection[str]) -> tuple[SourceFile, list[str]]:
+    """And all its columns. Text has a header if its first line names any that is kept."""
+    ends = ENDS[file.holds]
+    kept = {*keep, *ends, *LABELS[file.holds], *(("weight", "time") if file.holds == "edges" else ())}
+    censor: Callable[[int, memoryview], memoryview]
+    if file.is_text:
+        top = top_of(file)
+        has_header = any(field in kept and not field.isdigit() for field in top.fields)
+        columns = top.fields if has_header else [str(at + 1) for at in range(len(top.fields))]
+        kept.update(columns if not has_header and len(columns) == len(ends) else ())
+        are_kept, first_row = [column in kept for column in columns], top.end if has_header else top.start
+        censor = partial(_censor_text, file, top.delimiter.encode(), are_kept, first_row)
+    else:
+        metadata = parquet.read_metadata(file)
+        times = {column: spans for column, spans in metadata.times.items() if column in kept}
+        file, columns = (
+            replace(file, metadata=metadata.model_copy(update={"times": times})),
+            list(metadata.columns),
+        )
+        censor = _ParquetCensor(file, lambda _: {(column,) for column in kept})
+    dropped = tuple(column for column in columns if column not in kept)
+    return replace(file, censor=censor, dropped=dropped) if dropped else file, columns
 
 
 def _reads_part_of_a_column(file: BoundFile) -> bool:
@@ -48,8 +96,8 @@ def _reads_part_of_a_column(file: BoundFile) -> bool:
 class _ParquetCensor:
     """Only the chunks that are read stay, and the footer. Indexes and Bloom filters tell of values too."""
 
-    def __init__(self, file: BoundFile) -> None:
-        self._bound, self._file = file, file.source
+    def __init__(self, file: SourceFile, paths_read: Callable[[pa.Schema], set[Path]]) -> None:
+        self._file, self._paths_read = file, paths_read
 
     def __call__(self, start: int, data: memoryview) -> memoryview:
         with as_bad_input(self._file.name):
@@ -91,15 +139,15 @@ class _ParquetCensor:
             censored[place.start : place.stop] = bytes(len(place))
         return kept, start, censored
 
-    def _paths_read(self, stored: pa.Schema) -> set[Path]:
-        file = self._bound
-        declared = {each.name: each for each in file.declared}
-        read: set[Path] = {(field.stored_as,) for field in file.binding.values() if field.stored_as}
-        for field in file.tested:
-            read.update(
-                parts_tested(stored, field, file.table.settings.where, declared) if field.stored_as else ()
-            )
-        return read
+
+def _paths_read(file: BoundFile, stored: pa.Schema) -> set[Path]:
+    declared = {each.name: each for each in file.declared}
+    read: set[Path] = {(field.stored_as,) for field in file.binding.values() if field.stored_as}
+    for field in file.tested:
+        read.update(
+            parts_tested(stored, field, file.table.settings.where, declared) if field.stored_as else ()
+        )
+    return read
 
 
 def _is_among(path: Path, read: Set[Path]) -> bool:
@@ -143,9 +191,9 @@ def _within(place: range, start: int) -> slice:
 
 
 def _censor_text(
-    file: SourceFile, delimiter: bytes, are_read: list[bool], start: int, data: memoryview
+    file: SourceFile, delimiter: bytes, are_read: list[bool], first: int, start: int, data: memoryview
 ) -> memoryview:
-    """Each byte of another field becomes a star. The data may begin within a line."""
+    """From the offset `first` on, each byte of another field becomes a star. Data may begin mid-line."""
     before = bytes(file.read(max(start - BLOCK_BYTES, 0), start))
     lines = before[before.rfind(b"\n") + 1 :] + data
     if len(lines) == start + len(data) and lines.startswith(BOM_UTF8):  # A field begins after it.
@@ -160,6 +208,7 @@ def _censor_text(
     first_of_line = np.maximum.accumulate(fields * np.append(True, ends_line[ends]))
     is_read = np.append(are_read, False).take(fields - first_of_line, mode="clip")
     stays = np.repeat(is_read, np.diff(ends, prepend=0, append=len(copy))) | ends_field
+    stays[: max(first - (start + len(data) - len(copy)), 0)] = True
     copy[~stays] = ord("_" if delimiter == b"*" else "*")
     return copy[len(copy) - len(data) :].data
 
