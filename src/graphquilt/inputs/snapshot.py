@@ -16,11 +16,12 @@ from functools import cache, partial
 from itertools import accumulate, chain, pairwise, starmap
 from typing import Any
 
-from graphquilt.errors import brief
+from graphquilt.errors import BadInputError, brief
 from graphquilt.inputs import schema
 from graphquilt.inputs.blanking import blanked
 from graphquilt.inputs.declared_types import packed
 from graphquilt.inputs.erased import Erased, Pinned
+from graphquilt.inputs.erased_folders import named_for
 from graphquilt.inputs.files import (
     FileKind,
     InputFile,
@@ -106,6 +107,8 @@ def take_snapshot(
         only=only,
         keeps_undated=keeps_undated,
     )
+    erased = erased or Erased()
+    given, listed = _without_erased_folders(given, listed, erased.until(erased_before), blobs)
     files = list(map(partial(blanked, spool=Spool()), given))
     divided = _divide(files)
     pinned = _pin(files, partial(blobs.put_sections, space), divided)
@@ -155,7 +158,7 @@ def take_snapshot(
         splits=len(divided),
         known_files=write_known(blobs, space, known, roster_of(listed, files, divided)),
         written=_written(files),
-        remarks=tuple(remarks),
+        remarks=tuple(each.partition(": ")[0] if erased else each for each in remarks),  # The rest has ids.
         origins=origins if _fit_in_a_record(origins) else (),
         kept_strings=tuple(sorted(kept_strings)),
         has_times=bool(timed),
@@ -165,12 +168,38 @@ def take_snapshot(
         erased=dropped.digest if dropped else "",
         erased_before=erased_before,
         erased_list=dropped.blob if dropped else None,
+        names_the_erased=bool(named_for((file[:2] for file in listed), erased.since(erased_before), blobs)),
     )
     by_file: list[list[Any]] = [given, listed, files, pinned, originals, divided]
     for each in by_file + [table.files for table in tables]:
         each.clear()  # The listing takes as much memory again.
     ends = json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
     return with_listing(listing=blobs.put_sections(space, [*map(zlib.decompress, sections), *ends]))
+
+
+def _without_erased_folders(
+    read: list[BoundFile], listed: list[BoundFile], erased: Erased, blobs: Blobs
+) -> tuple[list[BoundFile], list[BoundFile]]:
+    """Less the files that are named for an erased node and give no row, so that nothing records their names.
+
+    The newest erasures must not be among them, since the checks set those rows against the last run's.
+    """
+    if not (suspects := sorted(named_for((file[:2] for file in listed), erased, blobs))):
+        return read, listed
+    places, erased = list(places_among(read, listed)), erased.loaded(blobs)
+
+    def gives_rows(at: int) -> bool:
+        parts = () if (place := places[at]) is None else rows_of([read[place]], erased=erased)
+        return any(len(column) for rows in parts for column in rows.columns.values())
+
+    gone = {at for at, stays in zip(suspects, in_parallel(gives_rows, suspects), strict=True) if not stays}
+    unread = {places[at] for at in gone}
+    if unread.issuperset(range(len(read))):
+        raise BadInputError("no row is left, since all are of erased nodes")
+    return (
+        [file for at, file in enumerate(read) if at not in unread],
+        [file for at, file in enumerate(listed) if at not in gone],
+    )
 
 
 def _fit_in_a_record(origins: Sequence[Origin]) -> bool:
@@ -187,7 +216,10 @@ def fingerprint(
     only: Set[tuple[str, str]] | None = None,
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
-    files = inspect(graph, settings, blobs, catalog, earlier=earlier, only=only).files
+    files, _, listed, _ = inspect(graph, settings, blobs, catalog, earlier=earlier, only=only)
+    if earlier and earlier.erased_before and blobs and catalog:
+        erased = Erased.read(catalog, blobs).until(earlier.erased_before)
+        files, _ = _without_erased_folders(files, listed, erased, blobs)
     pinned = _pin(files, put=None)
     if earlier and earlier.fingerprint == _fingerprint_in_0_2(files, pinned):
         return earlier.fingerprint

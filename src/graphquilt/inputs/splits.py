@@ -83,6 +83,8 @@ class Snapshot(Frozen):
     erased_before: str = ""
     erased_list: BlobRef | None = None
     """These three are its excerpts' `Pinned`."""
+    names_the_erased: bool = Field(default=False, exclude_if=operator.not_)
+    """Whether a file's name may have a node that was erased between those two."""
 
     @property
     def has_new_erasures(self) -> bool:

@@ -166,11 +166,12 @@ def _is_kept_by(run: RunRecord, space: str) -> bool:
 
 
 def _of_run(run: RunRecord, ledger: Ledger, home: Home) -> Iterator[Holder]:
+    snapshot = run.spec.snapshot
     own = Holder(
         kind="run",
         name=run.id,
         goes=f"after {home.config.keep_runs} later runs and keep_hours, once nobody reads it",
-        no_ids=run.spec.snapshot.erased,
+        no_ids=snapshot.erased_before if snapshot.names_the_erased else snapshot.erased,
         no_trace=forgetting.forgotten(run),
     )
     if run.is_resumable:  # Its copy of the input has the rows that it leaves out.
