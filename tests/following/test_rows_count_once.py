@@ -316,3 +316,42 @@ def test_a_table_may_be_moved_and_another_be_added(shop):
     with shop.looking() as look:
         look()
     assert shop.degrees() == shop.expected() + shop.degrees_in(views)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("originals", ["of the night", "written in the same instant"])
+def test_a_slow_compaction_counts_once_when_its_originals_have_gone(shop, originals, restarts):
+    old = [f"{YESTERDAY}/a"]
+    if originals != "of the night":
+        old = [f"{TODAY}/{number}" for number in range(4)]
+        for seed, name in enumerate(old):
+            shop.write(name, trade(1000, 0, 600, seed))
+    whole = pd.concat([*(shop.files[name] for name in old), hour(11, 2000)])
+    for part in range(8):
+        shop.write(f"{TODAY}/part-{part}", whole[part::8])
+    for name in shop.files:
+        if name.startswith(TODAY):
+            os.utime(shop.path(name), (0, 1))
+    with ExitStack() as stack:
+        look = stack.enter_context(shop.looking())
+        look()
+        assert shop.degrees().total() > shop.expected(without=old).total()
+        shop.remove(*old)
+        if restarts:
+            stack.close()
+            look = stack.enter_context(shop.looking())
+        assert "the steps are made again" in look()
+        assert "made again" not in look() + look()
+    assert shop.degrees() == shop.expected()
+
+
+def test_a_few_real_repeats_make_no_step_again_when_their_file_is_split(shop):
+    old = shop.files[f"{YESTERDAY}/a"]
+    shop.write(f"{TODAY}/0", old[:20], hour(0))
+    with shop.looking() as look:
+        look()
+        shop.remove(f"{YESTERDAY}/a")
+        for part in range(2):
+            shop.write(f"{YESTERDAY}/part-{part}", old[part::2])
+        assert "made again" not in look() + look()
+    assert shop.degrees() == shop.expected()

@@ -1,6 +1,7 @@
 """Gathering the rows of one step, and the record from which that step can be taken again."""
 
 import json
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
@@ -55,6 +56,8 @@ class Facts(Frozen):
     """
     skipped: list[tuple[FileKey, int]] = Field(default_factory=list)
     """How many bad rows each file had, if any."""
+    shared: list[tuple[FileKey, int]] = Field(default_factory=list)
+    """Of the repeats that it counted, how many each file has."""
     marks: Milestones | None = None
     """Of the night's rows, and of all the steps' up to this one."""
 
@@ -110,6 +113,7 @@ class Batch:
         self.types, self.relations, self._factors = dict(types), list(relations), factors
         self.files: list[Seen] = []
         self.skipped: dict[FileKey, int] = {}
+        self.shared = Counter[FileKey]()
         self.read: list[_Read] = []
         self._pieces: list[tuple[Piece, I64]] = []
         self.rows = self.copies = 0
@@ -192,6 +196,7 @@ class Batch:
             relations=self.relations,
             marks=marks,
             skipped=list(self.skipped.items()),
+            shared=list(self.shared.items()),
         )
         data = blobs.put_sections(space, [*sections, facts.model_dump_json(exclude={"data"}).encode()])
         return facts.model_copy(update={"data": data})

@@ -10,6 +10,7 @@ A file is judged whole, against the rows that the night and its steps have dealt
 Times only say which earlier files are worth reading. See journal/a-file-excuses-its-rows-once.md.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from functools import cache, partial
 from typing import NamedTuple
@@ -40,6 +41,8 @@ class Verdict(NamedTuple):
     has_little_new: bool
     """Then a file that had little else still has, though some of those have gone."""
     originals: set[FileKey]
+    shared: Counter[FileKey]
+    """How many of the repeats each file has, this one included."""
     copies: Piece
     """What the step must record of the rows that are excused, with these hashes."""
     hashes: I64
@@ -108,12 +111,16 @@ def judge(file: FileKey, hashes: I64, times: I64, known: KnownRows, found: Found
     is_new[order], is_left[order] = ranks < (left - repeats).repeat(wanted), ranks < left.repeat(wanted)
     excused = distinct.repeat(copies)
     their_times = times[order[starts[copies > 0]]] if len(excused) else times
+    shared = Counter({file: int(repeats.sum())})
+    for at in staying:
+        shared[known.owners[at]] += int(np.count_nonzero(repeats[matches[at]]))
     return Verdict(
         is_new=is_new,
         is_repeat=is_left & ~is_new,
         has_little_else=bool(elsewhere >= _NEARLY_ALL * len(hashes) or (is_clear and is_the_rest)),
         has_little_new=bool(is_clear and len(hashes) - fresh >= _NEARLY_ALL * len(hashes)),
         originals={known.owners[at] for at in staying} | {known.pieces[at].file for at in beside},
+        shared=+shared,
         copies=Piece(file, span_of(their_times), len(excused), are_copies=True, inherits=tuple(inherits)),
         hashes=excused,
         in_doubt=int(doubtful.sum()),

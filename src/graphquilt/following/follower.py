@@ -6,6 +6,7 @@ again for itself, and then looks for what is still new.
 
 import math
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
@@ -28,6 +29,7 @@ from graphquilt.following.table import KEYED, NodeTable, lock
 from graphquilt.following.waiting import Waiting
 from graphquilt.inputs.arrivals import Arrival, Arrivals, ForNowError, Found
 from graphquilt.inputs.erased import Erased
+from graphquilt.inputs.erased_folders import named_for
 from graphquilt.inputs.roster import Entry, FileKey
 from graphquilt.inputs.rows import CheckedRows, Tally, by_table, check_tallies
 from graphquilt.inputs.spans import Span
@@ -61,6 +63,8 @@ _SECONDS_FOR_OLD_FILES: Final = 5
 _SMALL_FILE: Final = 4 * tuning.FEWEST_PROBES_OF_A_FILE
 """Those with fewer rows are checked together, if they cannot be checked alone."""
 _COPIES_OF_A_STEP: Final = 4_000_000
+_COMPACTED: Final = 0.1
+"""Fewer of a file's rows are repeated by chance or by retries, and remaking the steps delays new rows."""
 
 
 class OvertakenError(Exception):
@@ -157,6 +161,7 @@ class Follower:
         self._waiting = Waiting(waiting.WAIT_SECONDS if self._is_following else 0)
         self._refused.clear()
         self._skipped: dict[FileKey, int] = {}
+        self._shared = Counter[FileKey]()
         self._shuffled: dict[FileKey, float] = {}
         """The error of each file of several parts that has failed the ranking check as a whole."""
         self._know_again()
@@ -187,6 +192,7 @@ class Follower:
         pieces = facts.readable(self._blobs, self._erased.since(step.erased))
         (self._known.confirm if is_ours else self._known.record)(pieces)
         self._skipped.update(facts.skipped)
+        self._shared.update(dict(facts.shared))
         self._noted.append(step)
         self._facts.append(facts)
         self._types, self._relations = facts.types, facts.relations
@@ -257,7 +263,7 @@ class Follower:
             source,
             self._ledger.catalog,
             -math.inf if reach is None else reach,
-            waits.originals,
+            waits.originals | self._repeated(),
             waits.has_no_news_for,
         )
         waits.keep_only(self.arrivals.present.keys())
@@ -289,7 +295,12 @@ class Follower:
                         batch = self._batch()
                     if chosen.any():
                         self._known.add(*batch.add(file, checked, chosen))
-                batch.files += [arrival.seen] * is_finished
+                is_empty = is_finished and not self._known.rows_of(file)
+                if is_empty and named_for([self.arrivals.present[file]], self._erased, self._blobs):
+                    self.arrivals.note([arrival.seen])  # No step may record its name.
+                    batch.skipped.pop(file, None)
+                elif is_finished:
+                    batch.files.append(arrival.seen)
         for fault in sorted(set(faults) - self._said):
             self._say(f"warning: a file is left out until it changes: {fault}")
         self._said = set(faults)
@@ -298,6 +309,16 @@ class Follower:
         self.arrivals.note(batch.files)
         if is_done:
             self.has_caught_up(self.tip)
+            if self._is_following and (gone := self._repeated() & found.gone):
+                self._say(
+                    f"{min(gone)[1]} has gone, whose rows had counted twice, so the steps are made again"
+                )
+                self._to_replace = self.tip.fence
+
+    def _repeated(self) -> set[FileKey]:
+        """If one of these goes, and no file takes all its rows, what counted as repeats were only copies."""
+        shared = self._shared.items()
+        return {file for file, count in shared if 0 < _COMPACTED * self._known.rows_of(file) <= count}
 
     def has_caught_up(self, tip: Tip) -> None:
         """Servers wait for this before they turn to a new night."""
@@ -351,6 +372,8 @@ class Follower:
                 f"warning: {name} does little but repeat rows of {min(verdict.originals)[1]} or others. "
                 f"So {verdict.is_repeat.sum():,} of its rows are left out while those stay"
             )
+        if not wait:
+            batch.shared += verdict.shared
         counts = verdict.is_new if wait else verdict.is_new | verdict.is_repeat
         by_part = np.split(counts, np.cumsum([each.shape[1] for each in hashed[:-1]], dtype=np.int64))
         return zip(kept or read(), by_part, strict=True) if counts.any() or kept else (), not wait

@@ -105,6 +105,9 @@ class KnownRows:
         self.owned[owner].add(at)
         self.owners[at] = owner
 
+    def rows_of(self, file: FileKey) -> int:
+        return sum(self.pieces[at].rows for at in self.owned.get(file, ()))
+
     def spans(self, pieces: list[int]) -> F64:
         return np.frombuffer(self._spans).reshape(-1, 2)[pieces]
 
