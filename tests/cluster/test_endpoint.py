@@ -17,6 +17,8 @@ import psutil
 import pytest
 
 from graphquilt.cluster import gateway
+from graphquilt.cluster.endpoint import Endpoint, Request
+from graphquilt.cluster.supervisor import Supervisor
 from graphquilt.home import Credentials
 from graphquilt.home.authority import create_credentials
 from graphquilt.home.credentials import Rank
@@ -114,6 +116,14 @@ def test_a_fleets_hints_cost_one_read_and_no_other_read_gets_their_answer(server
     assert gateway.is_hint(READ, b'{"key": "eA==", "serializable": true}')
     for other in (b'{"key": "eA=="}', b'{"key": "eA==", "serializable": true, "limit": 0}', b"7", b"{"):
         assert not gateway.is_hint(READ, other)
+
+
+@pytest.mark.parametrize("is_from_node", [False, True])
+@pytest.mark.parametrize("body", [b'{"key": "eA==", "serializable": true}', b'{"key": "eA=="}'])
+def test_a_supervisor_repeats_no_answer_but_a_nodes_hint(body: bytes, is_from_node: bool) -> None:
+    supervisor = Mock(_answer_post=lambda _: (200, b"{}"))
+    reply = Supervisor.answer(supervisor, Request("POST", READ, body, is_from_node, "", "", ""))
+    assert bool(reply.lasts) == (is_from_node and b"serializable" in body)
 
 
 def test_a_hint_is_read_from_etcd_as_any_read_is_and_a_poll_is_not() -> None:
@@ -220,6 +230,12 @@ def test_a_fleets_idle_connections_leave_descriptors_for_the_members(server: Ser
         server.connect(server.node)
     member.sendall(request(b"key"))
     assert answer(member) < int(server.ask(server.inner))
+
+
+def test_one_who_leaves_before_being_accepted_costs_not_even_a_short_pause() -> None:
+    endpoint = Mock(**{"_listener.accept.side_effect": ConnectionAbortedError})
+    Endpoint._accept(endpoint)
+    assert endpoint._listener.accept.called and not endpoint._loop.mock_calls
 
 
 def test_callers_who_leave_abruptly_cost_no_pause(server: Server) -> None:
