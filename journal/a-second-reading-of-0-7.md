@@ -33,7 +33,7 @@ A limit needs two cases that nothing can tell apart, and a default on the safe s
 | The bias rests on one generated graph | No limit, but a true statement of the evidence |
 | A clone of a volume deletes the original's outputs | The cases are alike, but the default deletes. A bug, and among the known issues |
 | A bucket that was copied back may pass unrefused | A bug, and among the known issues |
-| A compaction must delete its originals within 30 s | A bug, since the cases differ once those have gone. [Mostly mended](bugs/a-slow-compaction-counted-twice.md) |
+| A compaction must delete its originals within 30 s | A bug, since the cases differ once those have gone. [Mostly mended](bugs/lg6-a-slow-compaction-counted-twice.md) |
 | Above 20 M nodes, `erase` misses an id in other mixed capitals | A bug: only the cost of reading all ids stands in the way. It warns that the run lacks the id |
 | A backup of a full home is not noted, and only warns | A bug, though to refuse it would be worse |
 | A long log's old days are sampled thinly | A bound on memory that weakens a check, and no limit of this kind |

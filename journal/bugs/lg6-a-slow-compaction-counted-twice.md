@@ -1,4 +1,4 @@
-# A slow compaction counted twice until the next night
+# lg6: a slow compaction counted twice until the next night
 
 **Who found it.** The author of the rule for copies, as its known gap.
 
@@ -11,4 +11,4 @@ To do so for any repeat was rejected: a feed that delivers a few rows twice, and
 
 **Cost.** While the steps are made again, readers keep the old ones and get no new rows. That takes as long as a follower needs to catch up on the day.
 
-**Test.** `test_a_slow_compaction_counts_once_when_its_originals_have_gone`, and the next one for real repeats.
+**Test.** `test_a_slow_compaction_counts_once_when_its_originals_have_gone`, and the next one for real repeats. What is left is in `tests/known_bugs/test_slow_compactions.py`.
