@@ -149,3 +149,11 @@ def test_even_a_slow_machine_relieves_one_that_is_stuck():
     bench.finish(bench.latest("x", 1))
     bench.wait(20)
     assert bench.latest("x", 2).worker == "d"
+
+
+def test_a_machine_whose_store_has_just_gone_slow_is_not_expected_to_keep_its_pace():
+    speeds = Speeds()
+    speeds.note_task("d", Timing(0, 10, 10))
+    for now in (0, 1):
+        speeds.note_probe(["d"], {"d": Wait(1, 0.3)}, now)
+    assert speeds.expected("d") == 0.3

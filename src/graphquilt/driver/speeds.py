@@ -134,7 +134,8 @@ class Speeds:
 
     def expected(self, machine: str) -> float:
         """By all its tasks so far, with no threshold. It decides where a task goes that leaves its home."""
-        return self._expected.get(machine) or self.of(machine)
+        expected = self._expected.get(machine) or self.of(machine)
+        return min(expected, self.of(machine)) if machine in self._usual else expected
 
     def shares(self, slots: Mapping[str, int], tasks: int) -> dict[str, float]:
         """What the slow ones of these machines get of a step with so many tasks, where the others get 1.
