@@ -286,6 +286,7 @@ def last_stitch(
     halo = Halo(task, fixed_point.unset_table(len(graph.handles)), neighbours, saved, handed or whole)
     halo.receive(moved, earlier)
     patch = leave_spare(task, halo.so_far()) if whole else None
+    edges = with_own(latest, own_latest)  # A later read would wait for the puts.
     turn = tuning.CONTINUED_STITCHES
     this = _Round(task, turn, graph, sample, memory, halo, progress, proposals, night, flags, outside)
     embedding = last_round(task, turn, graph, this.model, this.train, this.objective.trust)
@@ -294,5 +295,6 @@ def last_stitch(
     rows = np.flatnonzero(this.awake).astype(np.int32)
     poses = memory.poses.view(np.int8).copy()
     poses[rows] = strain.poses(this.model.table, graph.handles, graph.arcs, rows)
-    leanings = OwnLeanings.in_round(task, with_own(latest, own_latest), graph, neighbours, this.model.table)
-    return Ended(embedding, Memory.write(task, this.model, _shown(memory, progress), poses), leanings, patch)
+    written = Memory.write(task, this.model, _shown(memory, progress), poses)
+    leanings = OwnLeanings.in_round(task, edges, graph, neighbours, this.model.table)
+    return Ended(embedding, written, leanings, patch)
