@@ -16,3 +16,22 @@ The night after an `erase` read all its input, and our user erases someone every
 `find_erased` tests each shard's kept keys, `trace_erased` reads the origins of just those nodes' own arcs, and `drop_stale` plans the night again with those splits among the new ones.
 The number of splits to read decides the plan, so this has to be a replan. It is one that keeps the run's work, so the run does not count as started again. The spec gains a bit for each split.
 
+## What it costs
+
+These are single runs in one process on a loaded machine, where equal nights differed by an eighth. The lake had 3 M rows, and was cut into 1,092 splits, about as many as one of 1.3 B rows has. So small a split costs several times as much for each row as a real one.
+
+| The third night, after erasing | Splits read | CPU seconds |
+|---|---|---|
+| Nobody, twice | 39 | 11.6, 13.0 |
+| One shopper, twice | 41, 40 | 13.1, 12.4 |
+| Three | 50 | 14.2 |
+| Ten | 179 | 21.0 |
+| Anyone, before this change | 1,092 | Not timed. The fresh night took 63, with the compiler |
+
+On a fleet the search adds three barriers. It was not timed there.
+
+## What still stands in the way
+
+- **The aim is met for a few people a day, and not for dozens.** Each erased row costs its split, so r rows among s splits leave about exp(-r/s) of the cache. At 1.6 rows a split the night reads everything, as it did. Only the first option would mend that, and it needs facts that can be subtracted.
+- The first erasure in a graph without times still costs the whole cache, whose splits were not sampled.
+- Once anything is erased, local files are copied on every night, as before.

@@ -304,7 +304,8 @@ def test_a_damaged_cache_costs_only_time(lake, tmp_path, damage):
     home, calm = tmp_path / "home", tmp_path / "calm"
     last = night(lake, home)
     night(lake, calm)
-    for what in ("collect.arcs", "number.keys", "list_labels.kept", "index", "copies", "everything"):
+    outputs = "collect.arcs", "collect.roll", "number.keys", "list_labels.kept"
+    for what in (*outputs, "index", "copies", "everything"):
         blobs = Home(home).blobs()
         everything = cache.all_blobs(blobs, last.cache)
         copies = [ref for ref in everything if ref.size > 50_000 and not ref.space.endswith(".cache")]
