@@ -8,6 +8,7 @@ import pytest
 import graphquilt
 from graphquilt.dataflow.tasks import PARTITION_STEP
 from graphquilt.driver.dealing import Dealer
+from graphquilt.driver.schedule import Schedule
 from graphquilt.errors import GraphquiltError
 from graphquilt.home import Home
 from graphquilt.runs import retention
@@ -61,6 +62,8 @@ def test_a_directory_that_was_written_before_any_vector_is_given_up_and_written_
         draft = ledger.run("monday").space_of("write_directory")
         retention.make_room(ledger, blobs)
         assert draft not in blobs.spaces()
+        # An old receipt would be contradicted by the new one, and its sound worker would be blamed.
+        monkeypatch.setattr(Schedule, "_discredit", Mock(side_effect=GraphquiltError("contradicted")))
         graphquilt.embed(lake.path, **options).close()
         blobs.sweep(draft)
     command(home, "verify")
