@@ -187,7 +187,7 @@ def test_a_task_whose_put_fails_is_not_reported_as_done(tmp_path):
 
     pipeline = Mock(CODE_VERSION="toy", plan=lambda _: [toy.Step("x", "index", 1, work)])
     ref = seal_sections("run", [b"out"]).ref
-    blobs = Mock(take_waits=dict, put_sections=Mock(side_effect=[UnavailableError("no room"), ref]))
+    blobs = Mock(take_waits=dict, put=Mock(side_effect=[UnavailableError("no room"), ref]))
     executor = Executor(pipeline, blobs, Mock(), tmp_path)
     assert OUTCOME.validate_json(executor.answer(request("x"))).kind == "unavailable"
     assert OUTCOME.validate_json(executor.answer(request("x"))).result.blobs

@@ -8,7 +8,7 @@ import resource
 import time
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import lru_cache, partial
 from operator import itemgetter
 from pathlib import Path
@@ -38,6 +38,7 @@ from graphquilt.runs.copies import short_of_copies
 from graphquilt.runs.pipeline_loader import Pipeline
 from graphquilt.runs.records import Stopwatch
 from graphquilt.storage.blobs import Blobs, is_scratch
+from graphquilt.storage.blobs.background import BackgroundPuts
 from graphquilt.storage.shares import Shares
 
 log = logging.getLogger(__name__)
@@ -47,7 +48,7 @@ LONGEST_OUTCOME_BYTES: Final = 1 << 20
 _STEP_INDEXES_CACHED: Final = 16
 _MOST_WAITS: Final = 4
 _FILE_BYTES: Final = 64 << 20
-_PUTS: Final = {each.__name__ for each in (Blobs.put, Blobs.put_sections, Blobs.put_table, Blobs.stash)}
+_PUTS: Final = {"put", "put_sections", "put_table", "stash", "confirm_puts"}
 
 
 class AttemptLog:
@@ -62,7 +63,8 @@ class AttemptLog:
 
     def __init__(self, folder: Path, blobs: Blobs) -> None:
         self._folder = folder
-        self._timed = _TimedBlobs(blobs)
+        self._background = BackgroundPuts(blobs)
+        self._timed = _TimedBlobs(cast("Blobs", self._background))
         self.blobs = cast("Blobs", self._timed)
         """Tasks use these blobs, so that their time in storage is counted."""
 
@@ -70,7 +72,15 @@ class AttemptLog:
     def storage_seconds(self) -> float:
         """For how long the latest attempt waited for stores."""
         wall, on_a_core, queued = self._timed.reading + self._timed.putting
-        return round(float(wall - on_a_core - queued), 4)
+        return round(max(float(wall - on_a_core - queued), 0), 4)
+
+    @contextmanager
+    def putting_in_the_background(self) -> Iterator[None]:
+        self._background.cpu_seconds = 0
+        with self._background.deferring():
+            yield
+            self._timed.confirm_puts()
+        self._timed.putting[1] += self._background.cpu_seconds
 
     @contextmanager
     def attempt(self, request: TaskRequest, started: float) -> Iterator[None]:
@@ -248,6 +258,7 @@ class Executor:
         with (
             logs.context(run=request.run_id, stage=step.stage, task=str(request.task)),
             self._log.attempt(request, started),
+            self._log.putting_in_the_background() if shares.home(number) else nullcontext(),
         ):
             every = _EveryResult(request.every, look_up)
             task = Task(

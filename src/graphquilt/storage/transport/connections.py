@@ -113,9 +113,9 @@ class StoreConnections:
         self.keys = keys
         self.most_idle: int | None = None
         """How many unused connections a thread keeps."""
-        self._idle: list[Links] = []
-        self._to_keep: set[Links] = set()
-        """Those in use that were borrowed since the last `reconnect`."""
+        self._idle: set[Links] = set()
+        self._to_keep: list[Links] = []
+        """Those that were made since the last `reconnect`. The oldest have most connections, and go first."""
         self.peers: set[tuple[str, str]] = set()
         """The URLs that have answered since then, each with the IP address that it led to."""
         self._renewed_at = time.monotonic()
@@ -248,16 +248,16 @@ class StoreConnections:
         if time.monotonic() - self._renewed_at > _LIFETIME_SECONDS:
             self.renew(are_old=True)
         with self._lock:
-            links = self._idle.pop() if self._idle else Links(self.keys)
+            if not (links := next((each for each in self._to_keep if each in self._idle), None)):
+                self._to_keep.append(links := Links(self.keys))
+            self._idle.discard(links)
             links.keep(self.most_idle)
-            self._to_keep.add(links)
             return links
 
     def give_back(self, links: Links) -> None:
         with self._lock:
             if links in self._to_keep:
-                self._to_keep.remove(links)
-                self._idle.append(links)
+                self._idle.add(links)
             else:
                 links.close()
 
