@@ -48,3 +48,21 @@ against 41.3 and 42.4. The tunnels' bandwidth is probably the limit there. It st
 ## Removed
 
 A gain that real machines could not show pays for no mechanism, so commit 5580de3 removed it. We did not time the removal.
+
+## Brought back, for machines of one core
+
+On 200 machines of one core, no other slot fills a wait. In a calm night of fc58339e a machine's tasks waited 14 s for puts, which took 4 s of their CPU time. Even a small put took about 100 ms, and a task makes up to eight.
+So `BackgroundPuts` is back, for tasks on workers that have stores. It differs in three ways.
+
+- **Any read waits for all the puts,** and the oldest set of connections is lent first. Or a read would meet its connections in use, and shake hands with every store again.
+- **It has three threads, and holds 64 MiB at most.**
+- **The threads' CPU time counts as the task's time in storage,** in the trace and in the driver's judgement of a machine.
+
+One client on one core put five blobs, two of them synced, each to its own disk and to a store on another core. These are medians of seven alternating runs, on a machine whose disk was very busy.
+
+| Each blob | One after another: wall, CPU ms | In the background |
+|---|---|---|
+| 50 KB | 178, 16 | 92, 16 |
+| 8 MB | 787, 112 | 537, 111 |
+
+The cores of the 200 machines were idle for puts for 7% of the night, which bounds the gain. It was not timed by itself on real machines. A task process may now keep three connections to a store that it writes to.
