@@ -29,7 +29,18 @@ Bytes are spread less evenly, so a reading of over 256 KB a store is made as bef
 - **A large part is not copied** into its chunk. Sending 8 MB took 12 ms in place of 25, which were mostly page faults.
 - **A put's socket is corked.** That saves an eighth of its packets on loopback.
 
-MEASURED
+## Measured
+
+One client read from one store process that stood for 200, with a connection for each. Each had a core of a busy machine. Cells are the CPU ms of both for one reading, in three alternating runs.
+
+| Each part | fc58339e | Now | Requests | Packets |
+|---|---|---|---|---|
+| 300 bytes, of 512 blobs | 68, 83, 86 | 47, 57, 63 | 200 to 120 | 550 to 340 |
+| 300 bytes, of 256 blobs | 83, 83, 74 | 33, 38, 44 | 200 to 100 | 520 to 250 |
+| 20 rows of 68 bytes, of 512 tables | 189, 184, 157 | 86, 100, 100 | 200 to 121 | 670 to 390 |
+| 400 such rows | 217, 222, 254 | 158, 171, 180 | 200 to 121 | 880 to 660 |
+
+With 200 store processes, the cover alone took 20 rows from 247 ms to 177, and 400 from 317 to 255, in single runs. None of this was timed by itself on real machines.
 
 ## What failed, or was not built
 

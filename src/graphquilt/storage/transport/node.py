@@ -50,7 +50,8 @@ def serve(
     wire.allow_many_sockets()
     with suppress(OSError):
         # Or a thread that wakes would take the core from the one that has the GIL, only to wait for it.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        if os.sched_getscheduler(0) == os.SCHED_OTHER:
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     tls.verify_mode = ssl.CERT_REQUIRED
     tls.num_tickets = 0  # Clients keep their connections and never resume a session.
     handshakes.guarded(tls)
