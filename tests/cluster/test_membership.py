@@ -295,6 +295,35 @@ def test_a_catalog_that_went_back_with_all_its_witnesses_keeps_a_later_disk(
     assert any(b"precious" in log.read_bytes() for log in mine.rglob(logs))
 
 
+@pytest.mark.parametrize("has_other_terms", [False, True])
+def test_a_later_disk_is_kept_if_the_catalog_went_back_and_on_without_it(
+    members: LocalCluster, has_other_terms: bool
+) -> None:
+    """It is sound, so it runs. Its etcd follows the leader only if the two logs have the same terms."""
+    everyone = machines(members)
+    others = [name for name in everyone if name != A]
+    members.kill(*everyone)
+    for name in others:
+        take_snapshot(members, name)
+    start_all(members)
+    write(members, "precious", through=A)
+    lengthen_log(members, A, 30)
+    members.kill(*everyone)
+    for name in others:
+        roll_back(members, name)
+    members.start(*others)
+    members.wait_until_ready(B, C, D)
+    for name in (B, C, D, B) * has_other_terms:
+        make_leader(members, name)
+    for _ in range(10):
+        write(members, "afterwards", through=B)
+    lengthen_log(members, B, 60)
+    members.start(A)
+    eventually((disk := disk_of(members, A)).folders_set_aside)
+    assert_whole(members, {"afterwards"})
+    assert any(b"precious" in log.read_bytes() for log in disk.folder.glob("set-aside-*/member/wal/*.wal"))
+
+
 def test_empty_machines_found_nothing_without_the_token(idle_cluster: LocalCluster) -> None:
     idle_cluster.home.founding_token.unlink()
     idle_cluster.start(*machines(idle_cluster))

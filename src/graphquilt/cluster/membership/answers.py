@@ -54,6 +54,13 @@ class Answers:
     def confirmed_head(self) -> Head:
         return Link.of(self._quorum.read(HEAD)).head
 
+    def is_confirmed(self, head: Head) -> bool:
+        """Whether the quorum's chain has this very head. It raises if that stretch has been compacted."""
+        found = Link.of(self._quorum.read(HEAD))
+        while (links := found.head.number - head.number) > 0:  # Each link took a revision of its own.
+            found = Link.of(self._quorum.read(HEAD | {"revision": found.revision - links}))
+        return found.head == head
+
     def close(self) -> None:
         with closing(self._quorum):
             self._etcd.close()

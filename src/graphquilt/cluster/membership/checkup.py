@@ -98,13 +98,13 @@ class Checkup:
                 return None
             return str(error) if isinstance(error, UnheardError) else AGREEMENT
         if not (confirmed.includes(before) and after.includes(confirmed)):
-            self._condemn()
+            self._condemn(is_off_the_chain=True)
         self._answered_at = time.monotonic()
         return None
 
-    def _condemn(self) -> None:
+    def _condemn(self, *, is_off_the_chain: bool = False) -> None:
         log.error("this member's copy of the catalog is damaged, and will be replaced")
-        self._disk.condemn()
+        self._disk.condemn(is_off_the_chain=is_off_the_chain)
         raise UnavailableError("its copy differs from most others")
 
     def _count_voters(self) -> None:

@@ -207,7 +207,7 @@ class Member:
         def condemn(reason: str) -> None:
             etcd.kill()
             log.error("this catalog member must be replaced, since %s", reason)
-            self.disk.condemn()
+            self.disk.condemn(is_off_the_chain=True)
 
         marker = Marker(self._home.require_cluster(), self._node, self.disk, condemn)
         with (
@@ -246,16 +246,16 @@ class Member:
             has_leader = True  # The fault may be our own, and then we would not hear the others either.
         if not has_leader:
             self._stop_unless_vouched_for()
-        elif self._is_ahead_of_the_quorum():
-            self.disk.condemn()
+        elif self._is_off_the_chain():
+            self.disk.condemn(is_off_the_chain=True)
             raise UnavailableError(
                 "it has a commit that the others lack, so it can never follow their leader"
             )
 
-    def _is_ahead_of_the_quorum(self) -> bool:
+    def _is_off_the_chain(self) -> bool:
         with suppress(UnavailableError, OSError):
             if self._answers and (own := self.disk.own_mark()):
-                return not self._answers.confirmed_head().includes(own.head)
+                return not self._answers.is_confirmed(own.head)
         return False
 
     def _stop_unless_vouched_for(self) -> None:

@@ -12,7 +12,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -138,8 +138,14 @@ class MemberDisk:
         for other in SLOTS.keys() - {slot}:
             self._set_aside_if_foreign(other, self.epoch())
 
-    def condemn(self) -> None:
-        """Note that the disk is old or damaged. It is suspect from now on, as if it were a copy."""
+    def condemn(self, *, is_off_the_chain: bool = False) -> None:
+        """Note that the disk is old or damaged. It is suspect from now on, as if it were a copy.
+
+        One that `is_off_the_chain` is kept, since it may be the catalog that has gone back.
+        """
+        if is_off_the_chain and (slot := self.slot()):
+            with suppress(OSError):  # A disk that takes no write must still lose its vote.
+                self.keep(slot)
         self._empty_file.unlink(missing_ok=True)
         sync_folder(self.folder)
 
