@@ -169,8 +169,8 @@ MUTATIONS = {
         tests="pipeline/test_nights.py::test_nodes_stay_put_where_landmarks_are_too_few_to_hold_them",
     ),
     "a wiped node starts where it was": Mutation(
-        before="codes[before.wiped] = 0",
-        after="codes[before.wiped] += 0",
+        before="self.published[history.wiped] = 0",
+        after="self.published[history.wiped] += 0",
         tests="pipeline/test_changes.py::test_a_node_that_loses_its_edges_keeps_no_trace_of_them",
     ),
     "held-out edges are trained on": Mutation(
