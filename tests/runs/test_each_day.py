@@ -199,3 +199,12 @@ def test_one_of_a_few_countries_may_have_all_of_some_hours_but_not_of_a_day(chai
     assert not chain.night(rows.filter(days < 30))
     assert "is a join broken" in chain.night(wreck)
     assert "is a join broken" not in chain.night(rows.filter(days < 30.33))
+
+
+def test_the_newest_day_does_not_expire_while_older_ones_come_back(chain):
+    rows = edges(*(columns := rows_of(range(10), 600)))
+    shoppers, _, days = columns
+    assert not chain.night(rows.filter((days >= 5) & (days < 7)))
+    shifted = days + 4 * (shoppers % 3 == 0)
+    assert "is it an old copy" in chain.night(rows.filter((shifted >= 6) & (shifted < 9)))
+    assert not chain.night(rows.filter((days >= 6) & (days < 9)))

@@ -152,7 +152,12 @@ class Losses:
         if len(staying := days[first:][2 * gone[first:] <= rows[first:]]):
             horizon = min(horizon, (int(staying[0]) + 1) * DAY)
         end = self._before.pairs.end
-        if self._end <= end and end >= self._relation.middle:  # Nothing has taken its place.
+        tonight = self._tonight.pairs.heads
+        older = tonight.rows[
+            (tonight.days != NO_DAY) & (tonight.days < self._heads.days[self._heads.days != NO_DAY][0])
+        ]
+        has_gone_back = older.sum() > _MOST_LEFT_BEHIND * np.median(rows[first:])
+        if has_gone_back or (self._end <= end and end >= self._relation.middle):  # Nothing took its place.
             horizon = min(horizon, end // DAY * DAY)
         return horizon
 
