@@ -26,5 +26,5 @@ The first rule for a crowded day held a late order that fell just past the 24 ho
 | The newest day shuffled | 4, then 1 of 10 | 3, then 1 of 10 |
 | The six other wrecks | 60, then 55 of 60 | 60, then 59 of 60 |
 
-The old rule held 14 and 10 of those sound nights for a hub, whatever else was in them. We take the wrecks that are no longer held for such nights, since no rule that looks for them was eased. We did not check that night by night.
+The old rule held 14 and 10 of those sound nights for a hub, whatever else was in them. Each wreck that is no longer held was such a night, as [a second reading](a-second-reading-of-0-7.md#the-wrecks) found.
 [The manual](../docs/checks.md#how-often-they-are-right) has the other windows. The old rules were not run on those.
