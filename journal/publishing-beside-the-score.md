@@ -33,6 +33,9 @@ The replay assumes that the cells are 12% of `publish` and the queries 33%, that
 Three small changes are in neither column. 64 shards inspect, in place of 8. Other shards hear the judges. `publish` tries the judges while its part is being stored.
 In `benchmarks chain --edges 3e6 --partitions 16`, these steps sent 64.6 bytes a row, and now send 65.4. The three nights' recalls and the pinned digests are as they were.
 
+**One machine pays for it.** The stage `publish` of a third night of 88 M rows took 71 CPU seconds, against 64 at f82213be (`referee/day.py`, medians of three). That is 0.08 µs a row, or 2% of the night, and thrice what we had guessed from a profile.
+On a fresh night of 11 M rows, all the rise was in the three steps that each partition now has. They read its vectors three times, and its members twice.
+
 **A part's order may differ from before,** where the fit leaves the usual ranking, or where the turn would have moved a node to another cell. No vector, bias or score does. A cell's highest biases are still of the fitted ranking.
 This is the share of the exact top 20 that lay in the best 32 of about 540 cells, on a lake of 5 M rows whose usual temperature was .105:
 
