@@ -23,13 +23,16 @@ No published bit did. None of the three was timed by itself on real machines.
 
 | Change | Gain | Cost |
 |---|---|---|
-| A partition keeps the hashes of its rows' keys. New ones come with the arcs, unless the head lives at the receiver | A calm night has no `identify`, and its survey reads only from its own machine, beside `parse`. That is two of this part's six reads from all stores, and about 3 bytes a row by arithmetic | The cache grows by 4.3 bytes a row. The first night after a fresh one sends the hashes with all the arcs that it moves. A fresh `collect` peaks at 168 bytes a row and not 150, for a column of zeros |
+| On a cluster, a partition keeps the hashes of its rows' keys. New ones come with the arcs, unless the head lives at the receiver | A calm night has no `identify`, and its survey reads only from its own machine, beside `parse`. That is two of this part's six reads from all stores, and about 3 bytes a row by arithmetic | The cache grows by 4.3 bytes a row. The first night after a fresh one sends the hashes with all the arcs that it moves. A fresh `collect` peaks at 168 bytes a row and not 150, for a column of zeros |
 | `find_losses` compares the stamps, and `check_stamps` only copies them | `number` no longer waits for three copies of 6 bytes a row, which fill free slots until `census`. On a fresh night it waits for no stamps at all | One more task for each shard, which reads the new stamps again |
 | The end of a log is sought among its latest milestones first, and they are joined as arrays | `list_labels` runs alone between `parse` and `number`. With the milestones of 1,314 splits, these parts of it fell from 1.08 s to 0.10 | None |
 
 The roll is still cached. `survey_kept` returns that blob as its own output, so that `number` gets it in the same read as the summaries.
 
 A fresh night keeps no hashes. Its holders are shards, so nearly every arc would carry one: 16 bytes a row to be written and read again, beside the 19 of the routed arcs. So `identify` stays, for the night after.
+
+**At first every kept cut had hashes, which was a mistake on one machine.** With 88 M rows in a folder, the index of the second night went from 141 CPU seconds to 175, and that of the third from 79 to 83 (medians of three, with the day's other changes).
+A read from all stores costs nothing extra there. So only a night with a cache on a cluster's workers keeps them now, which was not timed again. On a cluster the night after a fresh one still pays that price, once.
 
 ## What was not built, and why
 

@@ -53,7 +53,7 @@ def test_giants_that_come_and_go_and_cuts_of_other_sizes_change_no_bit(tmp_path,
         (folder / f"{day - 3}.parquet").unlink(missing_ok=True)
         settings = {"partitions": partitions, "task_memory_gib": 0.0025, "holdout_share": 0.01}
         spec, blobs = prepare(folder.parent, tmp_path / "blobs", previous, cache=cache, **settings)
-        if spec.cache:
+        if spec.cache and day != 4:  # That night leaves no hashes, and the next must ask for them.
             spec = spec.model_copy(update={"cache": spec.cache.model_copy(update={"on_workers": True})})
         patched = run(spec, blobs)
         if previous:

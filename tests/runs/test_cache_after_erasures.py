@@ -12,6 +12,7 @@ from graphquilt.kernels.keys import Keys
 from graphquilt.pipeline.held import RawArcs
 from graphquilt.pipeline.index.labels import KeptLabels
 from graphquilt.pipeline.index.roll import Tails
+from graphquilt.runs import caches
 from tests.runs.test_cache import FIRST_DAY, ROWS, Lake, cached, command, night, outcome
 
 
@@ -47,7 +48,12 @@ def shop(tmp_path, monkeypatch):
     return Shop(tmp_path)
 
 
-def test_only_the_splits_of_the_erased_are_read_and_the_cache_loses_them(shop):
+def test_only_the_splits_of_the_erased_are_read_and_the_cache_loses_them(shop, monkeypatch):
+    def as_on_a_cluster(*args, offered_to=caches.offered_to):
+        use = (spec := offered_to(*args)).cache
+        return spec.model_copy(update={"cache": use and use.model_copy(update={"on_workers": True})})
+
+    monkeypatch.setattr(caches, "offered_to", as_on_a_cluster)
     shop.home.mkdir()
     (shop.home / "graphquilt.toml").write_text("input.max_bad_rows = 5")
     shop.add(1, ["ann", "bob"], dst=[900, 901])

@@ -38,6 +38,8 @@ class CacheUse(Frozen):
     """The other splits' edges are kept in so many parts."""
     by_partition: bool = False
     """Whether those were a run's partitions, and not its shards."""
+    has_hashes: bool = Field(default=False, exclude_if=lambda has: not has)
+    """Whether that run was one that `keeps_hashes`."""
     on_workers: bool = Field(default=False, exclude_if=lambda is_there: not is_there)
     """Whether each part has a worker of its own from night to night, as on a cluster of ours."""
     stale: str = Field(default="", exclude_if=lambda bits: not bits)
@@ -129,6 +131,11 @@ class RunSpec(Frozen):
         """Whether a partition's halo is kept from night to night. It must lie where its tasks run."""
         is_at_hand = self.cache is not None and self.cache.on_workers
         return self.keeps_cut and is_at_hand and not self.settings.low_memory
+
+    @property
+    def keeps_hashes(self) -> bool:
+        """Whether a partition keeps the hashes of its rows' keys. That pays only where reads are dear."""
+        return self.keeps_cut and self.cache is not None and self.cache.on_workers
 
     @property
     def is_turned(self) -> bool:

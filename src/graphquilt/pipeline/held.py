@@ -114,11 +114,11 @@ class Flagged(Columns):
 
 class Known(Flagged):
     hashes: I64
-    """Of the keys, for the next night's survey. They are zero unless the holders are partitions."""
+    """Of the keys, for the next night's survey. They are zero unless the run `keeps_hashes`."""
 
     @classmethod
     def of_keys(cls, spec: RunSpec, nodes: Flagged, hashes: I64) -> "Known":
-        return cls(nodes.handles, nodes.flags, hashes if spec.keeps_cut else np.zeros_like(nodes.handles))
+        return cls(nodes.handles, nodes.flags, hashes if spec.keeps_hashes else np.zeros_like(nodes.handles))
 
 
 AnyFlagged = TypeVar("AnyFlagged", bound=Flagged)

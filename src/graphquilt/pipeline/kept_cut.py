@@ -21,6 +21,7 @@ from graphquilt.pipeline.held import Flag, Flagged, HeldNodes, RawArcs
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.index import collect as patching
 from graphquilt.pipeline.index.labels import Labels
+from graphquilt.pipeline.index.roll import Identities
 from graphquilt.pipeline.index.route import Announced, RoutedArcs
 from graphquilt.pipeline.index.weighing import trainable_arcs
 from graphquilt.pipeline.pack.subgraphs import Packed, Share, packed
@@ -40,10 +41,11 @@ def collect(
     routed: Shuffle[RoutedArcs],
     forwarded: Shuffle[RoutedArcs] | None,
     renumbered: Shuffle[Flagged] | None,
+    identities: Shuffle[Identities] | None,
     labels: Labels,
 ) -> Revised:
     """Patch the partition's arcs, and let its residents bid."""
-    held = patching.collect(task, announced, routed, forwarded, renumbered, labels)
+    held = patching.collect(task, announced, routed, forwarded, renumbered, identities, labels)
     return Revised(**vars(held), **vars(revise(task, held.nodes, held.arcs, labels, Night.of(task))))
 
 

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 
 from graphquilt.dataflow import Cached, Outputs, Shuffle, Task, step
+from graphquilt.dataflow.tasks import RunSpec
 from graphquilt.kernels.columns import I32, I64, Mask, schema
 from graphquilt.kernels.compiling import kernel
 from graphquilt.kernels.grouping import group, joined, take
@@ -100,6 +101,7 @@ def collect(
     routed: Shuffle[RoutedArcs],
     forwarded: Shuffle[RoutedArcs] | None,
     renumbered: Shuffle[Flagged] | None,
+    identities: Shuffle[Identities] | None,
     labels: Labels,
 ) -> Collected:
     """Give a row to each end of the holder's arcs, and merge the arcs that come into those that stay."""
@@ -114,7 +116,7 @@ def collect(
     last, kept, stays = Known.empty(), RawArcs.empty(), np.empty(0, np.bool_)
     if renumbered:
         last, kept, _, sliced, of_sliced = _Kept.of(
-            task, Tails.kept(task, None), renumbered, labels, staying=True
+            task, Tails.kept(task, identities), renumbered, labels, staying=True
         )
         stays = labels.are_live(kept.origins)
         stays[sliced] &= of_sliced == task.index
@@ -126,7 +128,7 @@ def collect(
     tails = number_rows(own.handles, tails, shards)[1]
     is_used = _are_ends(kept.bounds, kept.heads, stays, len(last.flags))
     ends = [Known(*map(each.pop, ("head_handles", "head_flags", "head_hashes"))) for each in sent]
-    nodes, hashes, heads = _numbered(own, [*ends, last.where(is_used)], shards)
+    nodes, hashes, heads = _numbered(task.spec, own, [*ends, last.where(is_used)])
     new_rows = np.full(len(is_used), ordering.UNUSED, np.int32)
     heads, new_rows[is_used] = np.split(heads, [len(tails)])
 
@@ -169,11 +171,14 @@ def _are_ends(bounds: I64, heads: I32, stays: Mask, rows: int) -> Mask:
     return is_end[:rows]
 
 
-def _numbered(own: Known, ends: list[Known], shards: int) -> tuple[HeldNodes, I64, I32]:
+def _numbered(spec: RunSpec, own: Known, ends: list[Known]) -> tuple[HeldNodes, I64, I32]:
     """The holder's nodes, their hashes, and the row of each of the ends. This uses those up."""
+    shards = layout(spec).shards
     nodes, rows = number_rows(own.handles, np.concatenate([each.pop("handles") for each in ends]), shards)
-    flags, hashes = np.empty(len(nodes), np.int32), np.empty(len(nodes), np.int64)
-    for name, column in (("flags", flags), ("hashes", hashes)):
+    flags, hashes = np.empty(len(nodes), np.int32), np.zeros(len(nodes), np.int64)
+    for name, column in [("flags", flags)] + [("hashes", hashes)] * spec.keeps_hashes:
         column[rows] = joined(*(each.pop(name) for each in ends))
         column[: len(own.flags)] = getattr(own, name)
+    for each in ends:
+        vars(each).clear()
     return HeldNodes(**vars(ShardNodes.of(nodes, len(own.flags), shards)), flags=flags), hashes, rows

@@ -276,6 +276,7 @@ def list_labels(task: Task, new: Sequence[SplitLabels]) -> Listed:
         origins=Origins(
             by_split=[split.origin for split in splits],
             by_partition=task.spec.keeps_cut,
+            has_hashes=task.spec.keeps_hashes,
         ),
     )
 

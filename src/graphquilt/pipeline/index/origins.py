@@ -35,7 +35,8 @@ class Origin(NamedTuple):
 class Origins(Frozen):
     by_split: list[Origin]
     by_partition: bool
-    """As in `CacheUse`."""
+    has_hashes: bool = False
+    """Both are as in `CacheUse`."""
 
     @classmethod
     def read(cls, blobs: Blobs, index: BlobRef) -> Self:
@@ -65,6 +66,7 @@ def cache_use(spec: RunSpec, blobs: Blobs, index: BlobRef, stale: Collection[int
         new_splits=len(found.new),
         parts=len(parts),
         by_partition=last.by_partition,
+        has_hashes=last.has_hashes,
         stale=bits,
     )
 

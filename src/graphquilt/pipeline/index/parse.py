@@ -102,7 +102,7 @@ def parse(task: Task) -> Parsed:
         _as_arcs(edges, len(hashes)), hashes, names, reserve, shares.limits(names)
     )
     sent = Shuffle(SplitKeys(**vars(keys.rows), **vars(summaries)), keys.bounds)
-    tickets, hashes = lasting(tickets, task.spec, reserve), hashes if task.spec.keeps_cut else hashes[:0]
+    tickets, hashes = lasting(tickets, task.spec, reserve), hashes if task.spec.keeps_hashes else hashes[:0]
     edges = replace(edges, tickets=tickets, fingerprints=fingerprints, hashes=hashes)
     counted = {origin: read}
     if erased := [rows._replace(columns=rows.erased) for rows in split if "relation" in rows.erased]:

@@ -3,8 +3,8 @@
 Each part leaves a *roll* for the next night, which lists all its rows for their shards. `number` answers it
 with what the nodes are tonight.
 
-A partition also keeps the hashes of its rows' keys, which come with the arcs. A fresh night would send half
-as much again for that, so a part that is a shard's has none, and `identify` answers its roll with them.
+On a cluster, a partition also keeps the hashes of its rows' keys, which come with the arcs. A night that
+reads everything would send half as much again for that, and keeps none. `identify` then answers the roll.
 """
 
 from dataclasses import replace

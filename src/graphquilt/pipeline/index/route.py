@@ -32,9 +32,9 @@ class RoutedArcs(ArcValues):
         """The ends are rows of `nodes`."""
         numbers = handles.numbers(nodes.handles[: tails.max(initial=0) + 1])
         shards, ranks = locate(numbers, layout(task.spec).shards)
-        hashes = take(nodes.hashes, heads)
-        if task.spec.keeps_cut:
-            holders = nodes.holders(task.spec)
+        hashes = np.zeros(len(heads), np.int64)
+        if task.spec.keeps_hashes:
+            hashes, holders = take(nodes.hashes, heads), nodes.holders(task.spec)
             hashes *= take(np.where(nodes.has(Flag.GIANT), -1, holders), tails) != take(holders, heads)
         return cls(
             **vars(values),

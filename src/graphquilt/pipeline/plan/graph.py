@@ -118,7 +118,7 @@ def _index(
         erasures = joined(find_erased())
         unaffected = drop_stale(erasures, joined(trace_erased(erasures)))  # All that follows waits for it.
     parsed = parse()
-    identities = identify() if spec.cache and not spec.cache.by_partition else None
+    identities = identify() if spec.cache and not spec.cache.has_hashes else None
     stock = take_stock() if spec.cache else None
     kept = survey_kept(identities=identities, stock=stock) if stock else None
     listed = list_labels(new=every(parsed.labels))
@@ -135,7 +135,8 @@ def _index(
     )
     renumbered = numbered.renumbered if kept else None
     routed = route(edges=parsed.edges, replies=numbered.replies, own=parsed.labels, labels=labels)
-    forwarded = forward(renumbered, identities if spec.keeps_cut else None, labels) if renumbered else None
+    to_keep = identities if spec.keeps_hashes else None
+    forwarded = forward(renumbered, to_keep, labels) if renumbered else None
     compared = excused = None
     if spec.snapshot.is_counted:
         merged = joined(merge_days(new=parsed.counts, stock=stock).by_table)
@@ -148,6 +149,7 @@ def _index(
         routed=routed.arcs,
         forwarded=forwarded,
         renumbered=renumbered if keeps_holders(spec) else None,
+        identities=to_keep if keeps_holders(spec) else None,
         labels=labels,
     )
     recalled = recall(
