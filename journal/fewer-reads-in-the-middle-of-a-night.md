@@ -15,7 +15,7 @@ No change alters a published bit. The figures are counts from that command, on t
 | The loose nodes' ties pass through their heads' shards, which add the addresses | -1 | | | `introduce` reads one more shuffle |
 | A `Parcel` has several shuffles in one blob | | | | `meet` reads 48 parts, where the two steps read 157 |
 | A node that moves carries its vector and its memory | -3 | | 0 | Those rows get a second copy. 2.7% of the nodes moved. If all did, their rows would cross the network twice, and not once |
-| The shards send each partition its sample of the graph, with its members | -1 | | | A part from each shard, where the gather had one from every second |
+| The shards send each partition its sample of the graph, with its members | -1 | | -0.6 | A part from each shard, where the gather had one from every second |
 
 So these steps made 10.5 rounds, and make 3.5: `pack` reads its members and gathers its anchors, `introduce` has half as many tasks, and `meet` reads once.
 A process also keeps the last manifest's outline and rotation, which every task had fetched from the same three stores.
