@@ -66,3 +66,5 @@ One client on one core put five blobs, two of them synced, each to its own disk 
 | 8 MB | 787, 112 | 537, 111 |
 
 The cores of the 200 machines were idle for puts for 7% of the night, which bounds the gain. It was not timed by itself on real machines. A task process may now keep three connections to a store that it writes to.
+
+On a local cluster of four workers, whose shared cores were all busy, it gains nothing. Fresh nights of 500,000 edges took 7.8, 8.9, 7.8 and 9.6 s with it, and 7.7, 8.8 and 8.2 without, in turn. A task took about 4 ms more CPU time.
