@@ -22,7 +22,8 @@ Each round used to gather the rows that it lacked, and only the last looked into
 Now the first round makes the whole halo, from last night's and one gather, and leaves it as a spare. The later rounds take rows from that, and gather them as before if it is gone. The last leaves only the rows that the early rounds saw or were sent.
 
 The rounds still set only the rows that they ask for, since `scatter_stranded` samples those that are set. So no bit has changed on a night on which every partition passes at its first attempt.
-A partition that is retrained saves other rows for its steady nodes too. It used to send those after the first round, which would now be too late. So nobody recalls the rows of a partition whose facts show a second attempt.
+A partition that is retrained saves other rows for its steady nodes too. It used to send those after the first round, which would now be too late. So `train` compares those rows, and its facts name the blob in which they are as before. Nobody recalls the rows of any other.
+At first we only asked whether it had needed a second attempt. A second reader found that narrower than the old guard, which had compared the rows whatever the cause.
 
 | Each by itself | Before | After |
 |---|---|---|

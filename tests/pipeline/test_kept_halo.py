@@ -1,6 +1,7 @@
 """A halo that is kept from last night spares most of the gather, and changes no bit."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 
 from graphquilt.dataflow import Lookup
 from graphquilt.dataflow.cache import find
+from graphquilt.pipeline.common import CoarseVectors
 from graphquilt.pipeline.train import alone
 from support.inprocess import Run, prepare, run
 from support.shapes import communities, edge_table
@@ -87,6 +89,18 @@ def test_only_the_first_round_gathers_unless_its_halo_is_lost_or_damaged(third):
 
 
 def test_the_kept_rows_of_a_partition_that_has_saved_others_are_not_used(third):
+    def save_others(task, *inputs):
+        trained = alone.train.function(task, *inputs)
+        codes = trained.vectors.read().codes
+        codes[:, 0] ^= np.uint8(task.index == 1)
+        return replace(trained, vectors=Lookup.write(task, CoarseVectors(codes)))
+
+    options = {"replace": {"train": save_others}, "until": "last_stitch"}
+    kept, calm = run(third.spec, third.blobs, **options), reread(third, **options)
+    assert finished(kept.results["last_stitch"]) == finished(calm.results["last_stitch"])
+
+
+def test_the_kept_rows_of_a_partition_that_was_retrained_are_not_used(third):
     def fail_once(task, night, attempt, *others):
         error = make_attempt(task, night, attempt, *others)
         return 9.0 if task.index == 1 and attempt.effort == 1 else error

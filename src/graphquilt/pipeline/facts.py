@@ -71,6 +71,8 @@ class PartitionFacts(Facts):
     """The arcs that it trains, times the epochs of an attempt at the usual effort."""
     errors: tuple[float | None, ...]
     """The alignment error of each attempt: trained, retrained, re-cut. It is None if none can be measured."""
+    steady_in: int | None = None
+    """The `fingerprint` of the saved rows, if each settled node has the row there that it began with."""
 
 
 class StitchFacts(Facts):

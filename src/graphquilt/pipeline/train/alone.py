@@ -23,6 +23,7 @@ from graphquilt.pipeline.facts import PartitionFacts
 from graphquilt.pipeline.history import Night
 from graphquilt.pipeline.pack.subgraphs import NodeSample, PartitionSize
 from graphquilt.pipeline.returning import Whereabouts
+from graphquilt.pipeline.train.halo import fingerprint
 from graphquilt.pipeline.train.memory import Memory
 from graphquilt.settings import DIMENSION
 
@@ -91,7 +92,10 @@ def train(
             errors=tuple(errors),
         )
         if (errors[-1] or 0) <= threshold:
-            return Trained(vectors=Lookup.write(task, CoarseVectors(codes)), facts=facts)
+            saved = Lookup.write(task, CoarseVectors(codes))
+            if memory and memory.still_shows(codes, but_for=flags.changed):
+                facts = facts.model_copy(update={"steady_in": fingerprint(saved.parts[0])})
+            return Trained(saved, facts)
     tried = ", ".join(f"{error} after {each.name}" for each, error in zip(ATTEMPTS, errors, strict=True))
     reason = f"partition {task.index} does not align: its alignment error was {tried}, "
     return Refused(facts, f"{reason}and the threshold is {threshold}")

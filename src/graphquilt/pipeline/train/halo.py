@@ -73,6 +73,11 @@ def send(asked: Asked, is_sent: Mask, shown: U8) -> Shuffle[Outside]:
     return Shuffle(Outside(shown.take(asked.rows[at], axis=0), places.astype(np.int32)), bounds)
 
 
+def fingerprint(saved: BlobRef) -> int:
+    """Short enough to be added up with a partition's other facts."""
+    return int(saved.digest[:8], 16)
+
+
 class WholeHalo(CoarseVectors):
     """The saved row of each of the `Neighbours`. It does not show which of them had to be gathered."""
 
@@ -90,9 +95,10 @@ class WholeHalo(CoarseVectors):
     ) -> Self:
         """Gather only the rows that last night's halo lacks."""
         codes, is_lacking = _recall(task, last)
-        # A partition that was retrained has saved other rows for its steady nodes too.
-        is_retrained = np.array([len(each.errors) > 1 for each in trained])
-        is_lacking |= is_retrained.repeat(np.diff(neighbours.bounds))
+        # A partition may have saved other rows for its steady nodes too, as one that was retrained has.
+        pairs = zip(trained, saved.parts, strict=True)
+        is_belied = np.array([facts.steady_in != fingerprint(part) for facts, part in pairs])
+        is_lacking |= is_belied.repeat(np.diff(neighbours.bounds))
         places = np.flatnonzero(is_lacking).astype(np.int32)
         codes[places] = _gather(saved, neighbours, places)
         return cls(codes, handles.numbers(graph.handles[neighbours.rows_here]))

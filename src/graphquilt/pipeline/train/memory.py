@@ -38,6 +38,11 @@ class Memory(Columns):
     def table(self) -> I8:
         return self.vectors.view(np.int8)
 
+    def still_shows(self, codes: U8, but_for: Mask) -> bool:
+        """Whether the nodes that have a vector show these rows."""
+        others = (codes.view(np.int64) != self.shown.view(np.int64)).any(axis=1) & ~but_for
+        return not fixed_point.has_vector(self.table[others]).any()
+
     @classmethod
     def write(cls, task: Task, model: Model, shown: U8, poses: I8) -> BlobRef:
         """As the last round has left it: the next night turns it as the published vectors were."""
