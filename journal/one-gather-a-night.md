@@ -70,3 +70,5 @@ The rest is arithmetic.
 - **Bytes.** These steps send about 45 a row. Of those, 23 are the memory's further copies, 7.6 the finished vectors' and 7.2 the saved partitions'. Each is a promise or a format.
 - **Barriers.** There are four, one for each exchange, and each round's slowest machine has three partitions.
 - **CPU time.** The profile of a whole night is flat: no line has over 3%, but for the creation of files. That took 0.35 ms each on an ext4 from which many had just been deleted, and is about 2%.
+- **Rewired nodes now wake sooner,** at a strain of 0.03, for the sake of growing accounts. That makes the last round a quarter dearer than at 0.075: 137, 146 and 150 ms against 117, 116 and 118, in turns, on 4 M rows in 8 partitions.
+  It is about as much as the stitch has risen since f82213be on one machine, from 100 CPU seconds to 114 at 88 M rows. A folder as the home keeps no halo, so the one gather has no part in that.
