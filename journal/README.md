@@ -43,6 +43,13 @@ Where things stand: [what a night costs](what-the-new-night-costs.md), [where a 
 | [A vector moves with its evidence](a-vector-moves-with-its-evidence.md), [a bias bounded by degrees](a-bias-bounded-by-degrees.md) | Where a changed node starts, and why best sellers fill no list |
 | [A verdict for each day](a-verdict-for-each-day.md) | What the checks compare a new day with |
 | [A column has its table's type](a-column-has-its-tables-type.md), [a file excuses its rows once](a-file-excuses-its-rows-once.md) | What a condition and a step read |
+| [A night on 200 machines](a-night-on-200-machines.md) | What the work on speed gained, where the time goes now, and what stands in the way |
+| [Fewer waits before `collect`](fewer-waits-before-collect.md), [rereading what an erasure touches](rereading-what-an-erasure-touches.md) | What the index keeps, and what it reads again |
+| [Fewer reads in the middle of a night](fewer-reads-in-the-middle-of-a-night.md), [one gather a night](one-gather-a-night.md) | What travels with a node, and when the halo is fetched |
+| [Publishing beside the score](publishing-beside-the-score.md) | What need not wait for the ranking |
+| [Fewer stores for a read](fewer-stores-for-a-read.md), [puts in the background](puts-in-the-background.md) | What a request costs |
+| [Where the tails came from](where-the-tails-came-from.md) | Which tasks are raced, moved and run first |
+| [A second reading of 0.7](a-second-reading-of-0-7.md) | Its wrecks, limits and changed tests, by someone who wrote none of them |
 | [What 0.7 leaves open](what-0.7-leaves-open.md) | The bugs that stay, what was not shown, and what the fixes cost |
 | [The targets that 0.6 missed](the-targets-that-0.6-missed.md) | Where the work on speed starts |
 

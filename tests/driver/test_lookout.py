@@ -70,7 +70,8 @@ def test_a_machine_rests_until_it_answers_steadily(monkeypatch, answers, rests_a
 
 def test_a_large_fleet_rests_only_a_machine_that_misses_a_second_ping():
     fleet = Mock(health=Health(100))
-    fleet.blobs.quiet.side_effect = [{"1", "2"}, {"1"}]
+    silent = iter([{"1", "2"}, {"1"}])
+    fleet.blobs.quiet.side_effect = lambda names: set(names) & next(silent)
     lookout.Lookout(fleet, {str(number): int(number < 10) for number in range(100)}).look()
     assert fleet.health.resting(0) == ["1"]
 

@@ -166,7 +166,7 @@ def test_a_large_machine_gets_the_share_of_its_slots():
 def test_a_lone_task_is_raced_sooner_the_more_machines_wait_for_it():
     def threads(machines):
         bench = Bench(step("one", 1, threaded=True), workers=[(str(n), 2) for n in range(machines)])
-        bench.wait(racing.LOSER_SECONDS + 1)
+        bench.wait(6)
         return [start.request.threads for start in bench.starts]
 
     assert (threads(3), threads(30)) == ([2], [2, 2])
