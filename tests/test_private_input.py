@@ -294,3 +294,68 @@ def test_an_upload_names_the_columns_of_text_without_a_header_by_their_positions
             take_snapshot(each, blobs, "run", settings, catalog) for each in ("store://orders", file)
         )
         assert all_rows(blobs, stored) == all_rows(blobs, given)
+
+
+def rows_in(home: Path, graph: object, **settings):
+    with closing(Home(home).catalog()) as catalog, closing(Home(home).blobs()) as blobs:
+        return all_rows(blobs, take_snapshot(str(graph), blobs, "run", InputSettings(**settings), catalog))
+
+
+BY_POSITION = {"csv_header": False, "columns": {"src": "1", "dst": "2"}}
+
+
+@pytest.mark.parametrize(
+    ("text", "keep", "settings"),
+    [
+        ("ann,time,a@example.invalid\nbob,tea,b@example.invalid\n", "12", BY_POSITION),
+        ('\ufeff"a,@example.invalid";1;2\r\n"b;";3;4\r\n', "23", {"columns": {"src": "2", "dst": "3"}}),
+        ('\ufeff# On top\r\nnote,src,dst\r\n"a,""@example.invalid",ann,tea\r\n,bob,"t,a"', ["src"], {}),
+        ('order\tsrc\tdst\n#1\tann\ttea\n"5" @example.invalid\tbob\ttea\n', ["src"], {}),
+    ],
+    ids=["a standard name in a row", "semicolons", "a comment on top", "tabs"],
+)
+def test_text_that_lost_columns_has_the_rows_of_the_file(tmp_path, text, keep, settings):
+    home, file = tmp_path / "home", tmp_path / "orders.csv"
+    file.write_bytes(text.encode())
+    command(home, "upload", file, "store://orders", *(f"--keep={each}" for each in keep))
+    assert not with_secrets(home)
+    assert rows_in(home, "store://orders", **settings) == rows_in(home, file, **settings)
+
+
+@pytest.mark.parametrize(
+    ("text", "keep", "cause"),
+    [
+        ('src,dst,to\nann,tea,"Ann\n12 Elm Street, Springfield, IL"\n', ["src"], "a quote is not closed"),
+        ('src,dst,to\nann,tea,"a\\"\nb,c,d"\n', ["src"], "quote"),
+        ("src,dst,to\nann,tea,x\nto,src,dst\nx,bob,tea\n", ["src"], "its header appears again"),
+        ("to,src,dst\nx,ann,tea\nx,y,bob,tea\n", ["src"], "too many fields"),
+        ("1,2,3\n# from, to, and more\n4,5,6\n", "23", "comment"),
+        ("ann, tea, x\nbob, ann, y\n", "12", "a space follows each delimiter"),
+        ("1,5,2;ann;tea\n", "12", "could be part of an id"),
+        ("src,dst,to\nann,tea,x\n", "12", "looks like a header"),
+        ("src,dst,1\nann,tea,x\n", ["src"], "a name or a position"),
+    ],
+)
+def test_an_upload_refuses_the_faults_that_its_stars_would_hide(tmp_path, text, keep, cause):
+    file = tmp_path / "orders.csv"
+    file.write_text(text)
+    with pytest.raises(BadInputError, match=cause):
+        command(tmp_path / "home", "upload", file, "store://orders", *(f"--keep={each}" for each in keep))
+
+
+@pytest.mark.parametrize("delimiter", [None, ";"])
+def test_text_that_lost_columns_is_read_only_as_its_upload_read_it(tmp_path, delimiter):
+    home, file = tmp_path / "home", tmp_path / "orders.csv"
+    file.write_text("a;b,src,dst\nc;d,ann;e,tea\n")
+    command(home, "upload", file, "store://orders", "--keep=src")
+    with pytest.raises(BadInputError, match="otherwise than this run"):
+        rows_in(home, "store://orders", csv_delimiter=delimiter or ",", **BY_POSITION)
+
+
+def test_a_folders_name_does_not_stand_in_for_a_column_that_was_left_out(tmp_path):
+    home, file = tmp_path / "home", tmp_path / "lake" / "shop=north" / "orders.csv"
+    file.parent.mkdir(parents=True)
+    file.write_text("src,dst,shop\nann,tea,south\n")
+    command(home, "upload", tmp_path / "lake", "store://orders", "--keep=src")
+    with pytest.raises(BadInputError, match="'shop' is missing"):
+        rows_in(home, "store://orders", columns={"dst": "shop"})

@@ -59,6 +59,8 @@ def fields_of(file: SourceFile, metadata: Metadata, settings: InputSettings) -> 
     """The file's own columns, and those whose values are in its folders' names or in its table's log."""
     fields = {}
     for name, value in (file.constants or partition_keys(file.name, settings)).items():
+        if name in file.dropped:  # The file's own column would overrule it.
+            continue
         text = None if value is None else str(value).lower() if isinstance(value, bool) else str(value)
         # A log knows whether "12" is a string. A folder's name does not, and is read like a field of CSV.
         is_typed = bool(file.constants) and isinstance(value, str | int)

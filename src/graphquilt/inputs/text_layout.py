@@ -64,6 +64,19 @@ def top_of(file: SourceFile, delimiter: str | None = None) -> Top:
 
 
 def layout_of(file: SourceFile, settings: InputSettings) -> Layout:
+    """An uploaded file has one reading, since in any other the stars of its dropped columns would be ids."""
+    layout = _layout_of(file, settings)
+    if file.dropped and (
+        layout.delimiter != top_of(file).delimiter or set(file.dropped) - set(layout.columns)
+    ):
+        raise BadInputError(
+            f"{file.name}: its upload left columns out, and took its header or its delimiter otherwise "
+            "than this run does. Upload it again with every column kept, or run it where it is"
+        )
+    return layout
+
+
+def _layout_of(file: SourceFile, settings: InputSettings) -> Layout:
     name = file.name
     head, start, first_row, first_line, delimiter, fields = top_of(file, settings.csv_delimiter)
     doubt = None if settings.csv_delimiter else _doubt_of(delimiter, name, first_line, settings)

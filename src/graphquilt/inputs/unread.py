@@ -15,7 +15,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from graphquilt.errors import UsageError
+from graphquilt.errors import BadInputError, UsageError
 from graphquilt.inputs import pages, parquet
 from graphquilt.inputs.conditions import Path, names_fields
 from graphquilt.inputs.files import RangeFile, SourceFile
@@ -23,7 +23,7 @@ from graphquilt.inputs.found import BoundFile
 from graphquilt.inputs.pages import bounds_of_chunk
 from graphquilt.inputs.parquet import TRAILER_BYTES, parts_tested
 from graphquilt.inputs.schema import ENDS, LABELS, as_bad_input, partition_keys, shown
-from graphquilt.inputs.text import BLOCK_BYTES
+from graphquilt.inputs.text import BLOCK_BYTES, read_metadata
 from graphquilt.inputs.text_layout import top_of
 from graphquilt.settings import InputSettings
 from graphquilt.storage.bucket import in_parallel
@@ -60,19 +60,23 @@ def for_an_upload(
             f"the files have columns that a run reads only if it names them: {dropped}. They may be private, "
             "so give --keep for each that runs will name, or for `src`. The others are then left out"
         )
+    for file, columns in narrowed:
+        if file.dropped and file.is_text:
+            _scan(file, columns)
     if dropped:
         say(f"these columns are left out: {dropped}")
     return [file for file, _ in narrowed]
 
 
 def _narrowed(file: SourceFile, keep: Collection[str]) -> tuple[SourceFile, list[str]]:
-    """And all its columns. Text has a header if its first line names any that is kept."""
+    """And all its columns. Text has a header if its top names a kept one, unless `keep` is all positions."""
     ends = ENDS[file.holds]
-    kept = {*keep, *ends, *LABELS[file.holds], *(("weight", "time") if file.holds == "edges" else ())}
+    kept = {*keep, *_standard(file)}
     censor: Callable[[int, memoryview], memoryview]
     if file.is_text:
         top = top_of(file)
-        has_header = any(field in kept and not field.isdigit() for field in top.fields)
+        by_position = bool(keep) and all(map(str.isdigit, keep))
+        has_header = not by_position and any(field in kept and not field.isdigit() for field in top.fields)
         columns = top.fields if has_header else [str(at + 1) for at in range(len(top.fields))]
         kept.update(columns if not has_header and len(columns) == len(ends) else ())
         are_kept, first_row = [column in kept for column in columns], top.end if has_header else top.start
@@ -87,6 +91,35 @@ def _narrowed(file: SourceFile, keep: Collection[str]) -> tuple[SourceFile, list
         censor = _ParquetCensor(file, lambda _: {(column,) for column in kept})
     dropped = tuple(column for column in columns if column not in kept)
     return replace(file, censor=censor, dropped=dropped) if dropped else file, columns
+
+
+def _scan(file: SourceFile, columns: list[str]) -> None:
+    """Refuse what a run that reads the kept columns would, since stars would hide it from that run."""
+    positions = [str(at + 1) for at in range(len(columns))]
+    has_header = columns != positions
+    roles = [role for role in (*ENDS[file.holds], *LABELS[file.holds]) if role not in columns]
+    others = [name for name in columns if name not in {*file.dropped, *_standard(file)}]
+    named = dict(zip(roles, others, strict=False))
+    try:
+        if has_header and set(file.dropped) & set(positions):
+            raise BadInputError(f"{file.name}: a number in its first line could be a name or a position")
+        if not has_header and set(top_of(file).fields) >= set(ENDS[file.holds]):
+            raise BadInputError(
+                f"{file.name}: its first line looks like a header, but --keep gives positions"
+            )
+        read_metadata(
+            replace(file, dropped=()),
+            InputSettings.model_validate({"csv_header": has_header, "columns": named}),
+        )
+    except BadInputError as error:
+        raise BadInputError(
+            "columns are left out only of text that a run reads with no --csv-delimiter or --max-bad-rows. "
+            f"Mend it, keep every column, or run it where it is. The fault is in {error}"
+        ) from error
+
+
+def _standard(file: SourceFile) -> set[str]:
+    return {*ENDS[file.holds], *LABELS[file.holds], *(("weight", "time") if file.holds == "edges" else ())}
 
 
 def _reads_part_of_a_column(file: BoundFile) -> bool:
