@@ -11,7 +11,6 @@ from typing import Annotated, Any, Literal, Protocol, TypeAlias, get_args
 from pydantic import Field, SkipValidation, ValidationError
 
 from graphquilt.errors import GraphquiltError, UsageError
-from graphquilt.inputs.conditions import both
 from graphquilt.paths import local_path, refuse_secrets
 from graphquilt.settings import (
     IGNORED,
@@ -287,6 +286,9 @@ def _read_tables(path: Path) -> list[Table]:
 
 
 def _amended(settings: InputSettings, table: Table) -> InputSettings:
+    # The package imports this module, and must not load NumPy before the command has limited its threads.
+    from graphquilt.inputs.conditions import both
+
     chosen = settings.model_dump()
     is_of_nodes = table.lists_nodes or isinstance(table, AttributeTable)
     chosen["where"] = both(None if is_of_nodes else settings.where, table.where)
