@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import graphquilt
+from graphquilt.runs import submission
 from tests.earlier_homes import command
 
 SECRET = "ann.0c5e1d7a9b"
@@ -81,3 +82,46 @@ def test_a_folder_of_another_type_with_the_same_id_keeps_its_rows(erased):
         command(home, "run", lake, *FLAGS, "--fresh")
     with graphquilt.open(home) as run:
         assert run.degrees("seller", [SECRET]).tolist() == [9]
+
+
+def test_a_night_that_queued_behind_the_first_holds_the_name_and_can_be_repeated(erased, monkeypatch):
+    home, lake = erased
+    command(home, "run", lake, *FLAGS, "--forget")
+    take = submission.take_snapshot
+    with monkeypatch.context() as patch:  # Its snapshot is taken as while the night before was current.
+        patch.setattr(submission, "take_snapshot", lambda *given: take(*given[:-1], erased_before=""))
+        command(home, "run", lake, *FLAGS, "--run-id=queued")
+    assert files_with_the_secret(home) and not is_finished(home)
+    command(home, "run", lake, *FLAGS, "--run-id=queued")
+    command(home, "run", lake, *FLAGS)
+    assert is_finished(home) and not files_with_the_secret(home)
+
+
+def test_an_erased_attributes_folder_is_reported_until_its_files_are_moved(tmp_path):
+    home, products = tmp_path / "home", tmp_path / "products"
+    for number, seller in enumerate([SECRET, *(f"seller-{number}" for number in range(15))]):
+        (folder := products / f"seller={seller}").mkdir(parents=True)
+        pq.write_table(pa.table({"id": range(number * 10, number * 10 + 10)}), folder / "0.parquet")
+    orders = {"src": [row % 300 for row in range(4000)], "dst": [row * row % 157 for row in range(4000)]}
+    pq.write_table(pa.table(orders), tmp_path / "orders.parquet")
+    (graph := tmp_path / "graph.toml").write_text(
+        '[[table]]\nsource = "orders.parquet"\nsrc_type = "shopper"\nrelation = "bought"\n'
+        'dst_type = "product"\n'
+        '[[table]]\nsource = "products"\nid = "id"\ntype = "product"\nattributes = ["seller"]\n'
+    )
+    home.mkdir()
+    (home / "graphquilt.toml").write_text("keep_runs = 1\nkeep_hours = 0\n")
+    command(home, "run", graph, "--workers=1")
+    for kind, id in ("shopper", "7"), ("seller", SECRET):
+        (ids := tmp_path / "ids.txt").write_text(id)
+        command(home, "erase", kind, "--ids", ids)
+    for flags in ["--forget"], []:
+        command(home, "run", graph, "--workers=1", *flags)
+    status = json.loads(command(home, "erase", "--status", "--json"))
+    assert files_with_the_secret(home) and not status["finished"]
+    assert [each["left"] for each in status["erasures"]] == ["nothing", "ids"]
+    assert any("move the files" in each["goes"] for each in status["holders"])
+
+    (products / f"seller={SECRET}").rename(products / "seller=__HIVE_DEFAULT_PARTITION__")
+    command(home, "run", graph, "--workers=1")
+    assert is_finished(home) and not files_with_the_secret(home)

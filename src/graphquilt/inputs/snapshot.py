@@ -21,7 +21,7 @@ from graphquilt.inputs import schema
 from graphquilt.inputs.blanking import blanked
 from graphquilt.inputs.declared_types import packed
 from graphquilt.inputs.erased import Erased, Pinned
-from graphquilt.inputs.erased_folders import named_for
+from graphquilt.inputs.erased_folders import named_for, unnamed_until
 from graphquilt.inputs.files import (
     FileKind,
     InputFile,
@@ -108,7 +108,11 @@ def take_snapshot(
         keeps_undated=keeps_undated,
     )
     erased = erased or Erased()
-    given, listed = _without_erased_folders(given, listed, erased.until(erased_before), blobs)
+    settled = erased.until(earlier.folders_erased if earlier else erased_before)
+    given, listed, still_named = _without_erased_folders(given, listed, settled, blobs)
+    unnamed = unnamed_until(still_named, settled, blobs)
+    if unnamed is None and named_for((file[:2] for file in listed), erased.since(settled.digest), blobs):
+        unnamed = settled.digest
     files = list(map(partial(blanked, spool=Spool()), given))
     divided = _divide(files)
     pinned = _pin(files, partial(blobs.put_sections, space), divided)
@@ -168,9 +172,10 @@ def take_snapshot(
         erased=dropped.digest if dropped else "",
         erased_before=erased_before,
         erased_list=dropped.blob if dropped else None,
-        names_the_erased=bool(named_for((file[:2] for file in listed), erased.since(erased_before), blobs)),
+        folders_erased=settled.digest,
+        unnamed_until=unnamed,
     )
-    by_file: list[list[Any]] = [given, listed, files, pinned, originals, divided]
+    by_file: list[list[Any]] = [given, listed, still_named, files, pinned, originals, divided]
     for each in by_file + [table.files for table in tables]:
         each.clear()  # The listing takes as much memory again.
     ends = json.dumps(copies).encode(), IDENTITIES.dump_json(identities)
@@ -179,13 +184,14 @@ def take_snapshot(
 
 def _without_erased_folders(
     read: list[BoundFile], listed: list[BoundFile], erased: Erased, blobs: Blobs
-) -> tuple[list[BoundFile], list[BoundFile]]:
+) -> tuple[list[BoundFile], list[BoundFile], list[BoundFile]]:
     """Less the files that are named for an erased node and give no row, so that nothing records their names.
 
     The newest erasures must not be among them, since the checks set those rows against the last run's.
+    Third come those that went, but whose names another table keeps, as an attribute's table of nodes does.
     """
     if not (suspects := sorted(named_for((file[:2] for file in listed), erased, blobs))):
-        return read, listed
+        return read, listed, []
     places, erased = list(places_among(read, listed)), erased.loaded(blobs)
 
     def gives_rows(at: int) -> bool:
@@ -196,9 +202,12 @@ def _without_erased_folders(
     unread = {places[at] for at in gone}
     if unread.issuperset(range(len(read))):
         raise BadInputError("no row is left, since all are of erased nodes")
+    kept = [file for at, file in enumerate(listed) if at not in gone]
+    names = {file.source.name for file in kept}
     return (
         [file for at, file in enumerate(read) if at not in unread],
-        [file for at, file in enumerate(listed) if at not in gone],
+        kept,
+        [listed[at] for at in gone if listed[at].source.name in names],
     )
 
 
@@ -217,9 +226,9 @@ def fingerprint(
 ) -> str:
     """Return the fingerprint that a snapshot would have now. Only a stored graph needs the storage."""
     files, _, listed, _ = inspect(graph, settings, blobs, catalog, earlier=earlier, only=only)
-    if earlier and earlier.erased_before and blobs and catalog:
-        erased = Erased.read(catalog, blobs).until(earlier.erased_before)
-        files, _ = _without_erased_folders(files, listed, erased, blobs)
+    if earlier and earlier.folders_erased and blobs and catalog:
+        erased = Erased.read(catalog, blobs).until(earlier.folders_erased)
+        files, _, _ = _without_erased_folders(files, listed, erased, blobs)
     pinned = _pin(files, put=None)
     if earlier and earlier.fingerprint == _fingerprint_in_0_2(files, pinned):
         return earlier.fingerprint

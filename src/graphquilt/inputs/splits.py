@@ -83,8 +83,10 @@ class Snapshot(Frozen):
     erased_before: str = ""
     erased_list: BlobRef | None = None
     """These three are its excerpts' `Pinned`."""
-    names_the_erased: bool = Field(default=False, exclude_if=operator.not_)
-    """Whether a file's name may have a node that was erased between those two."""
+    folders_erased: str = Field(default="", exclude_if=operator.not_)
+    """The digest by which it left out folders. Unlike `erased_before`, it stays if the run has to queue."""
+    unnamed_until: str | None = Field(default=None, exclude_if=lambda digest: digest is None)
+    """If a file's name may have an erased node, the last digest under which none has."""
 
     @property
     def has_new_erasures(self) -> bool:

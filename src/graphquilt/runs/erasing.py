@@ -171,7 +171,7 @@ def _of_run(run: RunRecord, ledger: Ledger, home: Home) -> Iterator[Holder]:
         kind="run",
         name=run.id,
         goes=f"after {home.config.keep_runs} later runs and keep_hours, once nobody reads it",
-        no_ids=snapshot.erased_before if snapshot.names_the_erased else snapshot.erased,
+        no_ids=snapshot.erased if snapshot.unnamed_until is None else snapshot.unnamed_until,
         no_trace=forgetting.forgotten(run),
     )
     if run.is_resumable:  # Its copy of the input has the rows that it leaves out.
@@ -181,6 +181,9 @@ def _of_run(run: RunRecord, ledger: Ledger, home: Home) -> Iterator[Holder]:
         return
     if due := forgetting.due_date(run):
         own = own.model_copy(update={"goes": f"{own.goes}. Nights hand the trace on until that of {due}"})
+    if snapshot.unnamed_until not in (None, snapshot.folders_erased):  # Leaving out folders did not help.
+        advice = "First move the files out of the input's folders that are named for erased nodes"
+        own = own.model_copy(update={"goes": f"{own.goes}. {advice}"})
     yield own
     if run.cache:
         yield own.model_copy(update={"kind": "cache", "goes": "when another night becomes current"})
