@@ -29,7 +29,7 @@ Read these to learn why graphquilt is as it is today.
 | 19 | [The catalog says which outputs to load](outputs-that-the-catalog-vouches-for.md) | A `_SUCCESS` file cannot know of a rollback |
 | 20 | [One upgrade mends old records, and shuts old releases out](one-upgrade.md) | Patches in each place where an old record showed kept missing some |
 
-Where things stand: [what a night costs](what-the-new-night-costs.md), [where a fleet's time goes](the-fleets-table.md) and [where the source's lines are](where-the-lines-are.md). The bugs have [an index of their own](bugs/README.md).
+Where things stand: [what a night costs](what-the-new-night-costs.md), [where a fleet's time goes](a-night-on-200-machines.md) and [where the source's lines are](where-the-lines-are.md). The bugs have [an index of their own](bugs/README.md).
 
 ## The decisions of 0.7
 

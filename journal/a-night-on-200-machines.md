@@ -89,7 +89,12 @@ Real machines ran all the changes together. Each entry has its own change's coun
 
 | Part of the third night | Before, s | After, s | Entry |
 |---|---|---|---|
-@@PARTS@@
+| Up to `collect` | 46.6 | 37.7 | [Fewer waits before `collect`](fewer-waits-before-collect.md) |
+| From `pack` to the first stitch | 48.0 | 35.6 | [Fewer reads](fewer-reads-in-the-middle-of-a-night.md), [one gather](one-gather-a-night.md) |
+| The later stitches | 42.0 | 31.4 | [One gather](one-gather-a-night.md) |
+| Scoring and publishing | 37.4 | 22.3 | [Publishing beside the score](publishing-beside-the-score.md) |
+
+[Fewer stores for a read](fewer-stores-for-a-read.md), [puts in the background](puts-in-the-background.md) and [the driver's changes](where-the-tails-came-from.md) act on all four. The parts leave out the phases that have no row above.
 
 ## What was tried on real machines, and lost
 
@@ -121,12 +126,12 @@ The recall is 1.4% lower there, and 0.6% higher on the fleet. The changes for sp
 
 ## What stands in the way
 
-- **The work itself is 56 s, or four times the limit.** Only 14 of them compute. The rest moves 278 bytes an edge, at 23 ns each, of which the kernel and the tunnels take 12. Most of those bytes are the copies that are promised, or published formats.
-  The largest part that is neither is the arcs and the stamps, which `collect` and `check_stamps` still write whole for 3% of change.
-- **A third of the slots' time is spent at barriers.** A machine has two or three tasks of a step, a tenth of the machines are 1.4 times as slow as the median, and a step's slowest 1% take three to seven times its median.
+- **The work itself is 56 s, or four times the limit.** Only 14 of them compute. The rest moves 278 bytes an edge, at 23 ns each, of which the kernel and the tunnels take 12.
+  Many of those bytes are promised copies. But `collect` and `check_stamps` still write all arcs and stamps again, for 3% of change, and no design that writes only the change was built.
+- **A third of the slots' time is spent at barriers.** A machine has two or three tasks of a step, a tenth of the machines are 1.4 times as slow as the median, and a step's slowest 1% take about three to nine times its median.
   Smaller tasks would even that out, but their requests grow with their square.
 - **The stitch keeps three rounds.** [With two](one-gather-a-night.md), under half as many takeovers were found. `stitch-2` computes for half a second on each core, and holds the night for 9.
-- **For 15% of the time a slot is idle while tasks are queued elsewhere,** mostly beside their inputs.
+- **For 15% of the time a slot is idle while tasks are queued elsewhere.**
 - **The two ends still take 10 s,** for imports, the snapshot, and about 80 calls to the catalog in a row.
 
 The two fleets took 253 core-hours.
